@@ -3,19 +3,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use slotfin_types::{Bitfield, Membership, NodeIndex, api::ErrorCode};
+use slotfin_types::{
+    NodeIndex,
+    api::ErrorCode,
+    session_graph::{SessionGraph, find_connected_quorum, format_nodes, format_unconnected_pairs},
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{ApiError, ApiResult, Backend};
-
-/// Each signing node, with the nodes that it reaches.
-type SessionGraph = BTreeMap<usize, Bitfield>;
-
-/// Bounds the size of a message.
-const MAX_NAMED_NODES: usize = 16;
 
 struct Query {
     start: Instant,
@@ -30,34 +28,6 @@ pub(crate) struct StopChecker {
     last_query: Mutex<Option<Query>>,
 }
 
-/// The largest set of nodes in `graph` of which each, with its sessions inside the set, has a quorum.
-/// A node signs only while it reaches a quorum, so each removal can cause further ones.
-fn find_connected_quorum(membership: &Membership, graph: &SessionGraph) -> Bitfield {
-    let mut nodes: Bitfield = graph.keys().copied().collect();
-    loop {
-        let has_quorum = |node: &usize| {
-            let is_connected = |peer: &usize| {
-                peer == node || (graph[node].contains(*peer) && graph[peer].contains(*node))
-            };
-            let connected = nodes.iter().filter(is_connected).collect();
-            membership.is_quorum(membership.sum_node_stake(&connected))
-        };
-        let remaining: Bitfield = nodes.iter().filter(has_quorum).collect();
-        if remaining == nodes {
-            return nodes;
-        }
-        nodes = remaining;
-    }
-}
-
-fn format_nodes(nodes: impl Iterator<Item = String>) -> String {
-    let mut names = Vec::from_iter(nodes.take(MAX_NAMED_NODES + 1));
-    if let Some(last) = names.get_mut(MAX_NAMED_NODES) {
-        *last = "...".into();
-    }
-    if names.is_empty() { "none".into() } else { names.join(", ") }
-}
-
 fn describe_refusal(backend: &dyn Backend, graph: &SessionGraph) -> ApiError {
     if !backend.subscribe_status().borrow().is_quorum_reachable {
         let message = "this node reaches no quorum, so it signs nothing and cannot judge the others; \
@@ -67,16 +37,11 @@ fn describe_refusal(backend: &dyn Backend, graph: &SessionGraph) -> ApiError {
     let spec = backend.get_sets().get_latest();
     let absent_nodes = (spec.set.iter_members().map(|(node, _)| node))
         .filter(|node| *node != backend.get_node_index() && !graph.contains_key(&node.to_usize()));
-    let unconnected_pairs = graph.iter().flat_map(|(node, peers)| {
-        (graph.range(node + 1..))
-            .filter(|(peer, its_peers)| !(peers.contains(**peer) && its_peers.contains(*node)))
-            .map(move |(peer, _)| format!("{node} and {peer}"))
-    });
     let message = format!(
         "no connected quorum would sign without this node; nodes that are silent or not live: {}; \
          nodes without a session with each other: {}",
         format_nodes(absent_nodes.map(|node| node.to_string())),
-        format_nodes(unconnected_pairs)
+        format_unconnected_pairs(graph)
     );
     ApiError::new(ErrorCode::NoFinality, message)
 }
@@ -118,59 +83,5 @@ impl StopChecker {
         }
         let query = last_query.insert(Query { start: Instant::now(), result: None });
         query.result.insert(query_peers(backend, query.start + slot_duration).await).clone()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{Rng as _, SeedableRng as _};
-    use rand_chacha::ChaCha8Rng;
-    use slotfin_types::{ChainSpec, Genesis};
-
-    use super::*;
-
-    /// The oracle tries every subset of the nodes, with a quorum rule of its own.
-    #[test]
-    fn the_result_is_the_union_of_all_self_sufficient_subsets_in_random_graphs() {
-        let (mut positive_count, mut misjudged_count) = (0, 0);
-        for seed in 0..2_000 {
-            let random = &mut ChaCha8Rng::seed_from_u64(seed);
-            let node_count = random.random_range(2..=9);
-            let stakes = Vec::from_iter((0..node_count).map(|_| random.random_range(1..=4u64)));
-            let hosts = (0..).map(NodeIndex).zip(stakes.clone());
-            let spec = ChainSpec::new(Genesis::without_keys(node_count, hosts)).unwrap();
-            let session_probability = random.random_range(0.7..1.0);
-            let mut graph = SessionGraph::new();
-            // Node 0 stops, and some others are down.
-            for node in 1..node_count {
-                if random.random_bool(0.9) {
-                    let peers = (0..node_count).filter(|_| random.random_bool(session_probability));
-                    graph.insert(node, peers.collect());
-                }
-            }
-
-            let is_quorum = |stake: u64| 3 * stake >= 2 * stakes.iter().sum::<u64>();
-            let mut expected = Bitfield::default();
-            for mask in 0..1u32 << node_count {
-                let subset =
-                    Vec::from_iter(graph.keys().copied().filter(|node| mask >> node & 1 == 1));
-                let has_quorum = |node: &usize| {
-                    let reaches =
-                        |from: &usize, to: &usize| from == to || graph[from].contains(*to);
-                    let peers =
-                        subset.iter().filter(|peer| reaches(node, peer) && reaches(peer, node));
-                    is_quorum(peers.map(|peer| stakes[*peer]).sum())
-                };
-                if subset.iter().all(has_quorum) {
-                    expected.insert_all(&subset.into_iter().collect());
-                }
-            }
-            assert_eq!(find_connected_quorum(&spec.membership, &graph), expected, "seed {seed}");
-            let has_live_quorum = is_quorum(graph.keys().map(|node| stakes[*node]).sum());
-            positive_count += u32::from(!expected.is_empty());
-            misjudged_count += u32::from(has_live_quorum && expected.is_empty());
-        }
-        println!("{positive_count} may stop; live stake alone misjudges {misjudged_count}");
-        assert!(positive_count >= 200 && misjudged_count >= 200);
     }
 }

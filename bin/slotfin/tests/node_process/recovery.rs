@@ -293,8 +293,7 @@ fn a_joiner_cannot_accept_without_a_session_with_a_node_that_has_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "the accepting nodes are no connected quorum")]
-fn known_issue_acceptances_on_separate_copies_need_no_sessions_with_each_other() {
+fn acceptances_on_separate_copies_are_submitted_only_by_a_connected_quorum() {
     let (nodes, network) = start_joiners(&[100; 3], &[[1, 3], [2, 3]]);
     for index in 0..3 {
         let file = format!("{index}.change");
@@ -303,9 +302,16 @@ fn known_issue_acceptances_on_separate_copies_need_no_sessions_with_each_other()
     }
     let arguments =
         format!("change submit 0.change 1.change 2.change --node {}", nodes[0].api_address);
-    let mut command = crate::support::create_command(&network.get_path(""), &arguments);
-    let (code, _) = crate::support::run_command(&mut command);
-    assert_ne!(code, Some(0), "the accepting nodes are no connected quorum");
+    expect_failure(&network, &arguments, "had no session when they accepted: 1 and 2.");
+    let get_pending_change =
+        || nodes[1].send_request("/v1/validators", None)["pending_change"].take();
+    assert_eq!(get_pending_change()["is_accepted"], false);
+
+    add_peer(&network, 1, 2);
+    nodes[1].send_signal(rustix::process::Signal::HUP);
+    wait_until(|| get_pending_change()["unconnected_nodes"] == json!([]));
+    expect_success(&network, &format_change_acceptance("1.change", &nodes, 1));
+    expect_success(&network, &format!("{arguments} --wait"));
 }
 
 #[test]

@@ -1,17 +1,19 @@
 //! Reads and writes a change file, and verifies it against the set of the epoch that it ends.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::Context as _;
+use serde::{Deserialize, Serialize};
 use slotfin_aggregation::check_viability;
 use slotfin_client::Client;
 use slotfin_crypto::EpochKeys;
 use slotfin_types::{
-    ChainSpec, ChangeError, ChangeVerifier as _, NodeSignature, Parallelism, SignedChange,
-    ValidatorSet,
+    ChainSpec, ChangeError, ChangeVerifier as _, NodeIndex, NodeSignature, Parallelism,
+    SignedChange, ValidatorSet,
 };
 
 use crate::commands::{
@@ -31,9 +33,24 @@ pub struct FileOptions {
     pub nodes: NodeOptions,
 }
 
+/// For each accepting node that lacked some, the nodes of the next set with which it had no session.
+pub type MissingSessions = BTreeMap<NodeIndex, Vec<NodeIndex>>;
+
+/// The contents of a change file.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeFile {
+    #[serde(flatten)]
+    pub signed: SignedChange,
+    /// Unsigned. Only `submit` reads it, and does not send it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub missing_sessions: MissingSessions,
+}
+
 /// A change to a viable set, with valid signatures and proofs of possession. It may lack a quorum.
 pub struct VerifiedChange {
     pub signed: SignedChange,
+    pub missing_sessions: MissingSessions,
     /// The epoch that the change ends.
     pub spec: Arc<ChainSpec>,
     pub next_set: ValidatorSet,
@@ -53,14 +70,15 @@ impl VerifiedChange {
             }
         }
         keys.verify_change_signatures(&signed, &spec.set, &next_set, Parallelism::AllCores)?;
-        Ok(Self { signed, spec, next_set })
+        Ok(Self { signed, missing_sessions: MissingSessions::new(), spec, next_set })
     }
 }
 
 impl FileOptions {
     /// Asks `client` only if the trusted files do not reach the change's epoch.
     pub async fn load_change(&self, client: &Client) -> anyhow::Result<VerifiedChange> {
-        let (signed, keys) = (read_change(&self.file)?, self.trust.load_keys()?);
+        let ChangeFile { signed, missing_sessions } = read_change(&self.file)?;
+        let keys = self.trust.load_keys()?;
         let epoch = signed.change.epoch;
         if keys.get_sets().get_latest().epoch < epoch {
             follow_handovers(&keys, client).await.with_context(|| {
@@ -68,6 +86,7 @@ impl FileOptions {
             })?;
         }
         VerifiedChange::new(signed, &keys)
+            .map(|verified| VerifiedChange { missing_sessions, ..verified })
             .with_context(|| format!("{} is invalid", self.file.display()))
     }
 }
@@ -91,15 +110,18 @@ pub fn insert_signature(signatures: &mut Vec<NodeSignature>, signature: NodeSign
     }
 }
 
-pub fn read_change(path: &Path) -> anyhow::Result<SignedChange> {
+pub fn read_change(path: &Path) -> anyhow::Result<ChangeFile> {
     read_json(path).with_context(|| format!("cannot load the change file {}", path.display()))
 }
 
 /// Replaces the file atomically, so that a failure loses no signature.
-pub fn write_change(path: &Path, signed: &SignedChange) -> anyhow::Result<()> {
-    let text = serde_json::to_string_pretty(signed)? + "\n";
+pub fn write_change(path: &Path, verified: &VerifiedChange) -> anyhow::Result<()> {
+    let (signed, missing_sessions) = (&verified.signed, verified.missing_sessions.clone());
+    let text =
+        serde_json::to_string_pretty(&ChangeFile { signed: signed.clone(), missing_sessions })?
+            + "\n";
     write_output_file(path, &text, "this change with a subset of its signatures", |old_text| {
-        serde_json::from_str(old_text).is_ok_and(|old: SignedChange| {
+        serde_json::from_str(old_text).is_ok_and(|ChangeFile { signed: old, .. }| {
             old.change == signed.change
                 && old.approvals.iter().all(|entry| signed.approvals.contains(entry))
                 && old.acceptances.iter().all(|entry| signed.acceptances.contains(entry))

@@ -212,7 +212,7 @@ pub fn propose_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
         follow_handovers(&keys, &client).await?;
         let change = args.build_change(&keys.get_sets().get_latest(), status.current_slot)?;
         let verified = VerifiedChange::new(SignedChange { change, ..Default::default() }, &keys)?;
-        write_change(path, &verified.signed)?;
+        write_change(path, &verified)?;
         eprintln!("wrote {}", path.display());
         print_change(&verified, output)
     })

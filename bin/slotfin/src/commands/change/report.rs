@@ -95,7 +95,7 @@ fn describe_signers(signatures: &[NodeSignature], set: &SetSummary) -> String {
 }
 
 pub fn print_change(verified: &VerifiedChange, output: Output) -> anyhow::Result<ExitCode> {
-    let VerifiedChange { signed, spec, next_set } = verified;
+    let VerifiedChange { signed, spec, next_set, .. } = verified;
     let (id, expiry_slot) = (signed.change.compute_id(), signed.change.expiry_slot);
     let current = SetSummary::new(spec.epoch, &spec.set);
     let next = SetSummary::new(spec.epoch + 1, next_set);

@@ -62,7 +62,7 @@ pub fn approve_change(Args { key, options }: &Args, output: Output) -> anyhow::R
             })?;
         let digest = Change::compute_approval_digest(&verified.signed.change.compute_id());
         insert_signature(&mut verified.signed.approvals, sign_digest(&secrets, node, digest));
-        write_change(&options.file, &verified.signed)?;
+        write_change(&options.file, &verified)?;
         print_change(&verified, output)
     })
 }
@@ -82,10 +82,13 @@ pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCo
             format!("--key has the identity {identity}, which no node has after the change")
         })?;
         check_version(&client.get_node_status().await?, node, &verified)?;
-        wait_for_readiness(&client, id, node, &verified, args.allow_missing_history).await?;
+        let unconnected_nodes =
+            wait_for_readiness(&client, id, node, &verified, args.allow_missing_history).await?;
+        verified.missing_sessions.insert(node, unconnected_nodes);
+        verified.missing_sessions.retain(|_, nodes| !nodes.is_empty());
         let digest = Change::compute_acceptance_digest(&id);
         insert_signature(&mut verified.signed.acceptances, sign_digest(&secrets, node, digest));
-        write_change(&options.file, &verified.signed)?;
+        write_change(&options.file, &verified)?;
         print_change(&verified, output)
     })
 }
@@ -106,13 +109,14 @@ fn check_version(
     }
 }
 
+/// Returns the nodes of the next set with which `node` has no session.
 async fn wait_for_readiness(
     client: &Client,
     id: Hash,
     node: NodeIndex,
     verified: &VerifiedChange,
     allows_missing_history: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<NodeIndex>> {
     let deadline = Instant::now() + READINESS_TIMEOUT;
     loop {
         let result = check_readiness(client, id, node, verified, allows_missing_history).await;
@@ -130,7 +134,7 @@ async fn check_readiness(
     node: NodeIndex,
     verified: &VerifiedChange,
     allows_missing_history: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<NodeIndex>> {
     let pending = client.get_validators().await?.pending_change;
     let pending = pending.filter(|pending| pending.id == id).with_context(|| {
         format!("change {id} is not pending at --node; submit the approved change first")
@@ -141,7 +145,7 @@ async fn check_readiness(
          next_key_file and send it SIGHUP"
     );
     check_participation(&client.get_node_status().await?, node, allows_missing_history)?;
-    check_sessions(&pending, node, verified)
+    check_sessions(&pending, node, verified).map(|()| pending.unconnected_nodes)
 }
 
 /// Closed admission is no obstacle, because a deferred change causes it and another one ends it.
@@ -176,7 +180,7 @@ fn check_sessions(
     if let Some(peer) = accepting_nodes.find(|peer| pending.unconnected_nodes.contains(peer)) {
         bail!(
             "node {node} has no session with node {peer}, which has accepted in this file; start \
-             that node, add it to network.peers of node {node}, and send SIGHUP"
+             that node, and check network.advertise and network.peers of both"
         );
     }
     let (unconnected, connected): (Vec<_>, Vec<_>) =
@@ -188,8 +192,8 @@ fn check_sessions(
     ensure!(
         membership.is_quorum(stake),
         "node {node} and its sessions have stake {stake} of {} in the next set, less than two \
-         thirds: it has no session with nodes {}; start them, add them to its network.peers, and \
-         send it SIGHUP",
+         thirds: it has no session with nodes {}; start them, and check network.advertise \
+         and network.peers on both sides",
         membership.total_stake(),
         Vec::from_iter(names).join(", ")
     );

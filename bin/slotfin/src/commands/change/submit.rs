@@ -5,9 +5,12 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 use anyhow::{Context as _, ensure};
 use serde_json::json;
 use slotfin_client::Client;
-use slotfin_types::{Change, SignedChange};
+use slotfin_types::{
+    Change, Genesis, Membership, NodeIndex, SignedChange,
+    session_graph::{SessionGraph, find_connected_quorum, format_unconnected_pairs},
+};
 
-use super::file::{insert_signature, read_change};
+use super::file::{ChangeFile, insert_signature, read_change};
 use crate::commands::{client_options::NodeOptions, output::Output};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,16 +32,63 @@ pub struct Args {
     nodes: NodeOptions,
 }
 
-fn merge_files(paths: &[PathBuf]) -> anyhow::Result<SignedChange> {
-    let mut merged = read_change(&paths[0])?;
+fn merge_files(paths: &[PathBuf]) -> anyhow::Result<ChangeFile> {
+    let ChangeFile { signed: mut merged, missing_sessions: mut merged_sessions } =
+        read_change(&paths[0])?;
     for path in &paths[1..] {
-        let SignedChange { change, approvals, acceptances } = read_change(path)?;
+        let ChangeFile { signed, mut missing_sessions } = read_change(path)?;
+        let SignedChange { change, approvals, acceptances } = signed;
         let [first, other] = [paths[0].display(), path.display()];
         ensure!(change == merged.change, "{first} and {other} hold different changes");
         approvals.into_iter().for_each(|entry| insert_signature(&mut merged.approvals, entry));
-        acceptances.into_iter().for_each(|entry| insert_signature(&mut merged.acceptances, entry));
+        for entry in acceptances {
+            let nodes = missing_sessions.remove(&entry.node).unwrap_or_default();
+            if merged.acceptances.iter().any(|known| known.node == entry.node) {
+                // The node has accepted in several copies. A session that either one has seen counts.
+                merged_sessions.entry(entry.node).or_default().retain(|node| nodes.contains(node));
+            } else {
+                merged_sessions.insert(entry.node, nodes);
+            }
+            insert_signature(&mut merged.acceptances, entry);
+        }
     }
-    Ok(merged)
+    Ok(ChangeFile { signed: merged, missing_sessions: merged_sessions })
+}
+
+/// Fails if the acceptances would start the next epoch, but their nodes could not finalize by themselves.
+/// Two nodes count as connected unless each lacked the session when it accepted.
+async fn check_accepting_nodes(client: &Client, file: &ChangeFile) -> anyhow::Result<()> {
+    let ChangeFile { signed, missing_sessions } = file;
+    let lacks_session = |node: NodeIndex, peer| {
+        missing_sessions.get(&node).is_some_and(|nodes| nodes.contains(&peer))
+    };
+    let nodes = signed.acceptances.iter().map(|acceptance| acceptance.node);
+    let list_sessions = |node| {
+        let peers = nodes
+            .clone()
+            .filter(|peer| !(lacks_session(node, *peer) && lacks_session(*peer, node)));
+        (node.to_usize(), peers.map(NodeIndex::to_usize).collect())
+    };
+    let graph: SessionGraph = nodes.clone().map(list_sessions).collect();
+    if graph.values().all(|peers| peers.len() == graph.len()) {
+        return Ok(());
+    }
+    let pending = client.get_validators().await?.pending_change;
+    let id = signed.change.compute_id();
+    let pending = pending.filter(|pending| pending.id == id).with_context(|| {
+        format!("change {id} is not pending at --node; first submit a copy without acceptances")
+    })?;
+    let stakes = pending.next_set.nodes.iter().map(|member| (member.node, member.stake));
+    let membership = Membership::from_hosts(Genesis::MAX_NODES, stakes);
+    let stake = membership.sum_node_stake(&graph.keys().copied().collect());
+    ensure!(
+        !membership.exceeds_two_thirds(stake)
+            || !find_connected_quorum(&membership, &graph).is_empty(),
+        "the accepting nodes are no connected quorum of the next set, so the chain could halt; these \
+         had no session when they accepted: {}. Connect them, and accept again on one of each pair",
+        format_unconnected_pairs(&graph)
+    );
+    Ok(())
 }
 
 /// Whether `change` has ended its epoch. Fails if another change has.
@@ -64,11 +114,15 @@ async fn wait_for_next_epoch(client: &Client, change: &Change) -> anyhow::Result
 }
 
 pub fn submit_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
-    let signed = merge_files(&args.files)?;
+    let file = merge_files(&args.files)?;
+    let signed = &file.signed;
     let (change, id) = (&signed.change, signed.change.compute_id());
     args.nodes.run_with_client(async |client| {
         let is_in_effect = has_taken_effect(&client, change).await?;
-        let is_accepted = is_in_effect || client.submit_change(&signed).await?.is_accepted;
+        if !is_in_effect {
+            check_accepting_nodes(&client, &file).await?;
+        }
+        let is_accepted = is_in_effect || client.submit_change(signed).await?.is_accepted;
         let condition = match change.get_activated_version().filter(|_| !is_in_effect) {
             Some(_) => ACTIVATION_CONDITION,
             None => "",
