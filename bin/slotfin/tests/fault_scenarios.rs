@@ -76,6 +76,15 @@ fn promises_hold_for_transactions_from_their_activation_on() {
     run_scenario("transactions", check_inclusion).unwrap();
 }
 
+#[test]
+fn promises_hold_through_moves_an_upgrade_its_rollback_and_an_activation() {
+    let check_report = |report: &Value, text: &str| {
+        assert_eq!(report["changes"].as_array().map(Vec::len), Some(1), "{text}");
+        check_inclusion(report, text)
+    };
+    run_scenario("upgrade", check_report).unwrap();
+}
+
 /// A payment may be refused until its expiry, but each acknowledged one must be included.
 #[cfg(target_os = "linux")]
 #[test]

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::Context as _;
+use slotfin_network::find_private_network;
 
 use crate::{
     StakedNode,
@@ -17,6 +18,13 @@ fn choose_listen_ip(host: &str) -> IpAddr {
         _ if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     }
+}
+
+/// The entry of `private_networks` for a node that is itself in such a network.
+fn format_private_network(host: &str) -> String {
+    let host = if host.eq_ignore_ascii_case("localhost") { "127.0.0.1" } else { host };
+    let network = host.trim_matches(['[', ']']).parse().ok().and_then(find_private_network);
+    network.map(|network| format!(r#""{network}""#)).unwrap_or_default()
 }
 
 /// The file name and the text of each node's configuration. Nodes on one host get consecutive API
@@ -41,6 +49,7 @@ pub(crate) fn format_configs(
         let api_port = u16::try_from(usize::from(first_api_port) + index_on_host)
             .with_context(|| format!("the API port of {name} exceeds {}", u16::MAX))?;
         hosts.push(host);
+        let (address, private_network) = (&node.address, format_private_network(host));
         let text = format!(
             r#"# Relative paths are relative to this file. docs/configuration.md describes every key.
 genesis_file = "{GENESIS_FILE}"
@@ -55,6 +64,9 @@ listen = "127.0.0.1:{api_port}"
 
 [network]
 listen = "{listen}"
+# Where other nodes reach this one. They learn of a change without editing their lists.
+advertise = ["{address}"]
+private_networks = [{private_network}]
 observers = []
 peers = [
 {peers}

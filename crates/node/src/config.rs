@@ -9,6 +9,8 @@ use std::{
 use anyhow::{Context as _, bail, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use slotfin_api::ApiConfig;
+use slotfin_api::IpNetwork;
+use slotfin_network::{AddressSettings, check_advertised_addresses};
 use slotfin_replica::ProtocolConfig;
 use slotfin_types::{
     NodeIdentity,
@@ -70,7 +72,11 @@ pub struct NodeConfig {
 pub struct NetworkConfig {
     /// The address that accepts connections of peers.
     pub listen: SocketAddr,
-    /// The genesis nodes that this node dials. An entry for the node itself is ignored.
+    /// The `host:port`s at which other nodes reach this one, for its address record.
+    pub advertise: Vec<String>,
+    /// The private, loopback and link-local networks in which advertised addresses are dialed.
+    pub private_networks: Vec<IpNetwork>,
+    /// Nodes that this node dials, whatever they advertise. An entry for the node itself is ignored.
     pub peers: Vec<PeerConfig>,
     /// The identities that may connect although no validator set has them.
     pub observers: Vec<NodeIdentity>,
@@ -79,7 +85,13 @@ pub struct NetworkConfig {
 impl Default for NetworkConfig {
     fn default() -> Self {
         let listen = (Ipv4Addr::LOCALHOST, 9100).into();
-        Self { listen, peers: Vec::new(), observers: Vec::new() }
+        Self {
+            listen,
+            advertise: Vec::new(),
+            private_networks: Vec::new(),
+            peers: Vec::new(),
+            observers: Vec::new(),
+        }
     }
 }
 
@@ -181,7 +193,15 @@ impl NetworkConfig {
         self.peers.iter().map(|peer| (peer.identity, peer.address.clone())).collect()
     }
 
+    pub(crate) fn get_address_settings(&self) -> AddressSettings {
+        let private_networks = self.private_networks.iter().map(|network| network.0).collect();
+        AddressSettings { advertised: self.advertise.clone(), private_networks }
+    }
+
     fn validate_lists(&self) -> anyhow::Result<()> {
+        if let Err(cause) = check_advertised_addresses(&self.advertise) {
+            bail!("network.advertise {cause}");
+        }
         let mut identities = HashSet::new();
         for (index, PeerConfig { identity, address }) in self.peers.iter().enumerate() {
             ensure!(
@@ -262,6 +282,9 @@ mod tests {
             ("[api]\nlisten = 'nowhere'".to_owned(), "api.listen"),
             ("[network]\nlisen = '127.0.0.1:1'".to_owned(), "lisen"),
             ("[chain]\narchive_urls = ['a', 'ftp://b']".to_owned(), "chain.archive_urls[1]"),
+            ("[network]\nadvertise = ['localhost']".to_owned(), "network.advertise has"),
+            ("[network]\nadvertise = ['0.0.0.0:1']".to_owned(), "network.advertise has"),
+            ("[network]\nprivate_networks = ['10/8']".to_owned(), "network.private_networks[0]"),
             ("[network]\nobservers = ['12']".to_owned(), "network.observers[0]"),
             (format!("[network]\npeers = [{}]", peer("localhost")), "network.peers[0].address"),
             (

@@ -1,4 +1,4 @@
-//! SIGHUP: reopens the audit log, and reloads the peer addresses, the observers, the key files and
+//! SIGHUP: reopens the audit log, and reloads the `[network]` table except `listen`, the key files and
 //! the TLS certificate.
 
 use std::{
@@ -132,10 +132,13 @@ impl Reloader {
         Ok(network.set_identity_seeds(seeds)?)
     }
 
-    /// Applies the peers and the observers of `config`, and returns it.
+    /// Applies the `[network]` table of `config`, and returns it.
     fn apply_config(&self, config: NodeConfig) -> anyhow::Result<NodeConfig> {
         (self.context.network)
             .set_configured_peers(config.network.list_addresses(), config.network.observers.clone())
+            .and_then(|()| {
+                self.context.network.set_address_settings(config.network.get_address_settings())
+            })
             .context("invalid [network] table")?;
         let initial = &self.initial_config;
         let mut tls = config.api.tls.clone();
@@ -151,8 +154,8 @@ impl Reloader {
         };
         if fixed_values != *initial {
             tracing::warn!(
-                "only key_file, next_key_file, network.peers, network.observers and the files of \
-                 api.tls are reloaded; the other changed values need a restart"
+                "only key_file, next_key_file, [network] except listen, and the files of api.tls \
+                 are reloaded; the other changed values need a restart"
             );
         }
         Ok(config)

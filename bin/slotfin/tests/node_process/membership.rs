@@ -4,8 +4,31 @@ use rustix::process::Signal;
 
 use crate::{
     harness::{TestNetwork, allocate_address},
+    recovery::{edit_config, move_node, wait_for_saved_address},
     support::{assert_output, run_json_command},
 };
+
+/// Node 0 is the only seed, and moves with node 1. Finality then needs the session between those two.
+#[test]
+fn a_network_starts_from_one_seed_and_half_of_it_moves_without_an_edited_list() {
+    let network = TestNetwork::create_files(4);
+    let addresses = [0, 1, 2, 3].map(|index| move_node(&network, index));
+    for index in 0..4 {
+        let seed = serde_json::json!({ "identity": network.genesis.nodes[0].identity, "address": addresses[0] });
+        edit_config(&network, index, |config| config["network"]["peers"] = vec![seed].into());
+    }
+    let mut nodes = network.start_ready_nodes(4);
+    for index in 0..2 {
+        wait_for_saved_address(&network, index, &addresses[2]);
+    }
+    nodes.drain(..2);
+    nodes.truncate(1);
+    for index in 0..2 {
+        move_node(&network, index);
+        nodes.push(network.start_node(index));
+    }
+    nodes[1..].iter().for_each(crate::harness::NodeProcess::wait_until_ready);
+}
 
 #[test]
 fn an_observer_syncs_follows_and_submits() {

@@ -31,16 +31,35 @@ fn expect_failure(network: &TestNetwork, arguments: &str, expected_text: &str) {
     assert_output(&network.get_path(""), arguments, 1, expected_text);
 }
 
-fn read_config(network: &TestNetwork, index: usize) -> Value {
+pub fn read_config(network: &TestNetwork, index: usize) -> Value {
     let text = fs::read_to_string(network.get_path(&format!("{index}.toml"))).unwrap();
     toml::from_str(&text).unwrap()
 }
 
-fn edit_config(network: &TestNetwork, index: usize, edit: impl FnOnce(&mut Value)) {
+pub fn edit_config(network: &TestNetwork, index: usize, edit: impl FnOnce(&mut Value)) {
     let mut config = read_config(network, index);
     edit(&mut config);
     config.as_object_mut().unwrap().retain(|_, value| !value.is_null());
     network.write_file(&format!("{index}.toml"), toml::to_string(&config).unwrap());
+}
+
+/// Waits until the `data_dir` of node `index` holds `address`.
+pub fn wait_for_saved_address(network: &TestNetwork, index: usize, address: &str) {
+    let mut config =
+        slotfin_node::NodeConfig::read_file(&network.get_path(&format!("{index}.toml"))).unwrap();
+    config.network.peers.clear();
+    wait_until(|| config.list_probe_targets().iter().any(|target| target.address == address));
+}
+
+/// Makes node `index` listen at a new address, which it advertises, and returns that address.
+pub fn move_node(network: &TestNetwork, index: usize) -> String {
+    let address = allocate_address();
+    edit_config(network, index, |config| {
+        config["network"]["listen"] = json!(address);
+        config["network"]["advertise"] = json!([address]);
+        config["network"]["private_networks"] = json!(["127.0.0.1"]);
+    });
+    address
 }
 
 fn get_status(node: &NodeProcess) -> Value {
@@ -98,6 +117,20 @@ fn an_outdated_checkpoint_is_refused_beside_a_running_peer() {
     let network = create_network(2);
     let mut nodes = network.start_ready_nodes(2);
     nodes.truncate(1);
+    wait_for_blocks(&nodes[0], 3);
+    expect_failure(&network, &format_acceptance(&network, 1), "is outdated");
+}
+
+#[test]
+fn an_outdated_checkpoint_is_refused_beside_a_peer_that_only_data_dir_names() {
+    let network = create_network(2);
+    let address = read_config(&network, 0)["network"]["listen"].take();
+    // Only node 1 dials.
+    edit_config(&network, 0, |config| config["network"]["peers"] = json!([]));
+    let mut nodes = network.start_ready_nodes(2);
+    wait_for_saved_address(&network, 1, address.as_str().unwrap());
+    nodes.truncate(1);
+    edit_config(&network, 1, |config| config["network"]["peers"] = json!([]));
     wait_for_blocks(&nodes[0], 3);
     expect_failure(&network, &format_acceptance(&network, 1), "is outdated");
 }
@@ -281,6 +314,39 @@ fn joiners_without_a_session_with_each_other_cannot_accept() {
     add_peer(&network, 1, 2);
     nodes[1].send_signal(rustix::process::Signal::HUP);
     expect_success(&network, &acceptance);
+}
+
+/// No list names a joiner, or the new address of the one that replaces its keys.
+#[test]
+fn joining_and_rotated_nodes_connect_by_their_records() {
+    let (mut nodes, network) = start_joiners(&[150, 150], &[]);
+    let address = read_config(&network, 2)["network"]["listen"].take();
+    edit_config(&network, 1, |config| config["network"]["private_networks"] = json!(["127.0.0.1"]));
+    edit_config(&network, 2, |config| config["network"]["advertise"] = json!([address]));
+    nodes[1..].iter().for_each(|node| node.send_signal(rustix::process::Signal::HUP));
+    let get_pending_change =
+        || nodes[1].send_request("/v1/validators", None)["pending_change"].take();
+    wait_until(|| get_pending_change()["unconnected_nodes"] == json!([]));
+
+    expect_success(&network, "keygen node next --address 127.0.0.1:1 --validators 1");
+    finalize_change(&network, &nodes[0], "--add 1.public.json=1 --add 2.public.json=1");
+    wait_until(|| nodes.iter().all(|node| get_status(node)["epoch"] == 1));
+    nodes.truncate(2);
+    finalize_change(&network, &nodes[0], "--rotate 2=next.public.json");
+    move_node(&network, 2);
+    edit_config(&network, 2, |config| {
+        (config["key_file"], config["data_dir"]) = (json!("next.key.json"), json!("data-next"));
+        config["network"]["private_networks"] = json!([]);
+    });
+    let rotated = network.start_node(2);
+    wait_until(|| {
+        rotated
+            .send_request("/v1/peers", None)
+            .to_string()
+            .matches(r#""is_reachable":true"#)
+            .count()
+            == 2
+    });
 }
 
 /// Nodes 1 and 2 each reach a quorum only with node 3, which does not accept.
