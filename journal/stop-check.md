@@ -38,12 +38,19 @@ session completed both quorums, it never became ready, and the chain halted. `ac
 node that has accepted in the same file, which makes the accepting nodes a connected quorum by themselves. Requiring all
 nodes of the next set would forbid every change while one is down.
 
-**Open.** Acceptances on separate copies escape that rule
-(`known_issue_acceptances_on_separate_copies_need_no_sessions_with_each_other`). Each copy could record its node's missing
-sessions, for `submit` to run the stop check's removal on them.
+**Separate copies** escaped that rule. Each copy now records its node's missing sessions, unsigned, and `submit` runs the stop
+check's removal on the accepting nodes. A pair counts as unconnected only if both lacked the session: the first to accept often
+does so before the other has started. Asking the nodes at the submission was rejected, because joining nodes answer no query
+and their APIs are private.
+
+**Against the protocol itself.** The first seeded test compared two statements of one rule. The second runs 4 to 10 simulated
+nodes, disconnects each pair with a probability of up to 0.4, takes the verdict from the replicas' views, stops the node, and
+looks for finality 12 to 36 s later. Of 200 seeds, 98 stops were allowed, and the chain went on after each. It halted after 101 of the
+102 refused ones. The other (seed 192) was not traced. The likely cause is that a node signs while it reaches a quorum, even if some
+of that quorum sign nothing. The rule stays as it is, because it errs only toward a refusal. CI runs 24 seeds.
 
 **Limits.** The check is no lock, and a faulty peer can claim sessions that it lacks. An acceptance describes one instant.
 
-**Tests.** `stop_check::tests`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
+**Tests.** `session_graph::tests`, `stop_check_tests` in the simulator, `recovery::acceptances_on_separate_copies_are_submitted_only_by_a_connected_quorum`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
 `recovery::joiners_without_a_session_with_each_other_cannot_accept`,
 `recovery::a_joiner_cannot_accept_without_a_session_with_a_node_that_has_accepted`.

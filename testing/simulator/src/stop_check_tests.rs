@@ -51,8 +51,7 @@ fn run_stop(seed: u64) -> (bool, bool) {
     (may_stop, last_round > first_round)
 }
 
-/// A node that reaches a quorum only with nodes that sign nothing may still vote. The check does not
-/// rely on that, so it refused 1 of the first 200 seeds' stops that the chain survives.
+/// Of the first 200 seeds, one has a refused stop that the chain survives.
 #[test]
 fn the_stop_check_refuses_the_stops_that_halt_the_chain_and_hardly_any_other() {
     let results: Vec<_> = (0..24).into_par_iter().map(run_stop).collect();

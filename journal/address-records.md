@@ -1,0 +1,49 @@
+# Nodes find each other by signed address records
+
+## Problem
+
+Every node needed every other node's address in its configuration. A trial of the runbook (by a model) moved two of four nodes. Each dialed the two that had stayed, so all checks passed, but they never found each other, and the next stop halted the chain. At 1,000 nodes, a join or a move would need 999 operators to edit a file.
+
+## Dissemination
+
+The first design exchanged all sequences when a session starts, and forwarded each new record to all peers. It was rejected by arithmetic, before it was built. A record with one host name has about 140 bytes.
+
+| Design | Bytes that one of 1,000 nodes sends at a common start | While all are connected |
+|---|--:|---|
+| Sequences on each session (12 bytes a member) | 12 MB, calculated | nothing |
+| That, and each record forwarded to all | up to 150 MB, calculated | 140 KB from every node for each restart |
+| **Own record on each session; the others on request** | 350 KB, and 6.4 MB for a seed, in a model | nothing |
+
+The network is a full mesh, so a node gets a record from its signer whenever it needs none. It needs the others only for members without a session, and asks one random peer for exactly those. Random, because a fixed order would let a third of the members withhold for minutes in a row. With a third down, the requests cost 8 KB a second.
+
+The model runs the real book and message sizes in rounds of 500 ms, with a third of the nodes and one of three seeds answering nothing. All know each other after 10 s. It charges no handshake, so the pacing of dials will dominate a real start. Its first version gave each node a single seed, and never finished: nodes whose only seed withholds are known to nobody. **List several seeds.**
+
+Records of pending rotations, which the first design also kept, proved unnecessary. An entry stays with its index, and a rotated node announces itself.
+
+## Sequences
+
+The sequence is the signer's clock. A node whose clock was set back would be ignored until its clock caught up, so a record from the signer itself, on its session, replaces any other. Only one process has that session, so two cannot outbid each other.
+
+## Which addresses are dialed
+
+A member could advertise a victim, which 999 nodes would then dial once a second. The first design backed off to 60 s for an address that has never proved its identity. Three holes appeared on paper:
+
+- **Only one side of a pair dials.** The other never proves the address, and after a long partition would wait up to 60 s. So the source of an authenticated connection also counts as proof.
+- **A name can be proved and then repointed.** So proof belongs to an IP address, not to the text.
+- **A new record, or a session, would reset the back-off,** and the member controls both. So the back-off belongs to the peer. A changed record buys one round in 10 s, which bounds a victim's load at 0.4 attempts a second from each node.
+
+The allowance for private addresses is a list of networks. A flag would let a network inside one VPC be pointed at link-local services too.
+
+Attempts race only up to the TLS handshake. If two addresses lead to the same process and both exchanged hellos, the listener would keep the second connection and the dialer the first, and both would die.
+
+## Negotiation
+
+Optional messages were tied to a protocol version, but the previous commit already supports the highest. A new version needs an activation and ends rollbacks, which is too much for a hint. ALPN names therefore got a revision: `slotfin/6.1` before `slotfin/6`.
+
+The messages are segments of the chain connection, not packets, so no state machine or simulator has to know of them. They bypass the upload scheduler, and have a limit of their own.
+
+## Not covered
+
+- The simulator has no addresses, and no real network above 16 nodes has started from seeds.
+- If all members move at once, somebody must edit a list.
+- A copy of `data_dir` knows the real peers. An empty `network.peers` no longer isolates a test of a restore.
