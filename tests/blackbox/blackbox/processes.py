@@ -9,6 +9,8 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 PARENT_DEATH_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
+# That of testing/testkit/src/cluster/ports.rs, whose tests compare the two.
+RESERVATION_IP = "239.255.0.1"
 PORT_BLOCK_SIZE = 256
 MAX_NODE_COUNT = PORT_BLOCK_SIZE // 2 - 1
 # Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
@@ -80,7 +82,7 @@ def reserve_ports(port_count: int) -> Iterator[int]:
             try:
                 for port in range(first_port, first_port + port_count):
                     reservation = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-                    reservation.bind(("127.0.0.1", port))
+                    reservation.bind((RESERVATION_IP, port))
                     socket.create_server(("127.0.0.1", port)).close()
             except OSError:
                 continue

@@ -67,4 +67,15 @@ mod tests {
         assert!(UdpSocket::bind((Ipv4Addr::LOCALHOST, reserved[0].port)).is_ok());
         assert!(offset_port(65_535, 1).is_err() && offset_port(0, 0).is_err());
     }
+
+    /// Reservations on different addresses do not exclude each other.
+    #[test]
+    fn the_python_and_typescript_suites_reserve_ports_on_the_same_address() {
+        for source in [
+            include_str!("../../../../clients/typescript/test/ports.ts"),
+            include_str!("../../../../tests/blackbox/blackbox/processes.py"),
+        ] {
+            assert!(source.contains(&format!("RESERVATION_IP = \"{RESERVATION_IP}\"")));
+        }
+    }
 }
