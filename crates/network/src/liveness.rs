@@ -130,20 +130,24 @@ impl Liveness {
         }
     }
 
-    /// Waits until a send has had no answer for the stall timeout.
+    /// Waits until a send has had no answer for the stall timeout. Its halves are separate timers, so
+    /// a pause of this process, which may have held back the send, uses up only one of them.
     pub async fn wait_for_stall(&self) {
         let get_unanswered_since = || self.timestamps.lock().unanswered_since;
-        loop {
+        'sends: loop {
             let Some(since) = get_unanswered_since() else {
                 self.answer_requested.notified().await;
                 continue;
             };
-            sleep_until(since + self.stall_timeout).await;
-            if Some(since) == get_unanswered_since() {
-                sleep(STALL_RECHECK_DELAY).await;
-                if Some(since) == get_unanswered_since() {
-                    return;
+            sleep_until(since + self.stall_timeout / 2).await;
+            for delay in [self.stall_timeout / 2, STALL_RECHECK_DELAY] {
+                if Some(since) != get_unanswered_since() {
+                    continue 'sends;
                 }
+                sleep(delay).await;
+            }
+            if Some(since) == get_unanswered_since() {
+                return;
             }
         }
     }
@@ -189,6 +193,18 @@ mod tests {
     async fn the_probes_of_a_large_network_need_no_signals() {
         assert_eq!(count_signals(1_000).await, 0);
         assert!(count_signals(128).await >= 19);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_this_process_leaves_the_peer_half_of_the_stall_timeout() {
+        for (pause_ms, expected_ms) in [(0, 2_340), (2_000, 1_220), (60_000, 1_220)] {
+            let liveness = create_liveness(0);
+            liveness.record_send(true);
+            tokio::time::advance(Duration::from_millis(pause_ms)).await;
+            let start = Instant::now();
+            liveness.wait_for_stall().await;
+            assert_eq!(start.elapsed().as_millis(), expected_ms, "after {pause_ms} ms");
+        }
     }
 
     #[tokio::test(start_paused = true)]
