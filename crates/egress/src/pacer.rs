@@ -54,7 +54,10 @@ pub(crate) struct Pacer {
     probe_bytes: u64,
     /// When the last probe started or the link was found full; `None` after a probe with a gain.
     last_probe_ms: Option<u64>,
-    /// The rate at that time.
+    /// The same without the probes that ran out of frames. Those cannot show a gain behind a
+    /// retransmission, so they must not postpone a probe with padding.
+    last_whole_probe_ms: Option<u64>,
+    /// The rate at `last_probe_ms`.
     probed_bytes_per_ms: u64,
     wait_start_ms: Option<u64>,
     /// When `backlog` was last empty.
@@ -69,6 +72,7 @@ impl Pacer {
             backlog: Backlog::default(),
             probe_bytes: 0,
             last_probe_ms: None,
+            last_whole_probe_ms: None,
             probed_bytes_per_ms: bytes_per_ms,
             wait_start_ms: None,
             idle_time_ms: 0,
@@ -108,7 +112,7 @@ impl Pacer {
     pub fn raise_rate(&mut self, bytes_per_ms: u64) {
         self.bytes_per_ms = bytes_per_ms;
         if bytes_per_ms > self.probed_bytes_per_ms + self.probed_bytes_per_ms / 8 {
-            self.last_probe_ms = None;
+            (self.last_probe_ms, self.last_whole_probe_ms) = (None, None);
         }
     }
 
@@ -121,6 +125,7 @@ impl Pacer {
     pub fn reset_rate(&mut self, bytes_per_ms: u64, backlog: Backlog) {
         (self.bytes_per_ms, self.backlog, self.probe_bytes) = (bytes_per_ms, backlog, 0);
         (self.last_probe_ms, self.probed_bytes_per_ms) = (Some(self.time_ms), bytes_per_ms);
+        self.last_whole_probe_ms = self.last_probe_ms;
     }
 
     /// The time until a frame of `priority` may be released.
@@ -136,6 +141,9 @@ impl Pacer {
 
     pub fn record_permit(&mut self, priority: Priority, byte_count: u64) {
         self.backlog.add_bytes(priority, byte_count);
+        if (1..=byte_count).contains(&self.probe_bytes) {
+            self.last_whole_probe_ms = self.last_probe_ms;
+        }
         self.probe_bytes = self.probe_bytes.saturating_sub(byte_count);
     }
 
@@ -148,17 +156,23 @@ impl Pacer {
     pub fn record_wait(&mut self, round_trip_ms: u64) -> bool {
         let wait_start_ms = *self.wait_start_ms.get_or_insert(self.time_ms);
         self.time_ms >= wait_start_ms + MIN_PROBED_WAIT_MS
-            && self.start_probe(round_trip_ms, PROBE_INTERVAL_FACTOR).is_some()
+            && self.start_probe(round_trip_ms, self.last_probe_ms, PROBE_INTERVAL_FACTOR).is_some()
     }
 
     /// Returns the bytes of padding to send, if a probe of the idle link is due.
     pub fn start_idle_probe(&mut self, round_trip_ms: u64) -> Option<u64> {
-        self.start_probe(round_trip_ms, IDLE_PROBE_INTERVAL_FACTOR)
+        self.start_probe(round_trip_ms, self.last_whole_probe_ms, IDLE_PROBE_INTERVAL_FACTOR)
+            .inspect(|_| self.last_whole_probe_ms = self.last_probe_ms)
     }
 
-    fn start_probe(&mut self, round_trip_ms: u64, interval_factor: u64) -> Option<u64> {
+    fn start_probe(
+        &mut self,
+        round_trip_ms: u64,
+        previous_ms: Option<u64>,
+        interval_factor: u64,
+    ) -> Option<u64> {
         let probe_ms = PROBE_MS + round_trip_ms;
-        let is_due = self.last_probe_ms.is_none_or(|time_ms| {
+        let is_due = previous_ms.is_none_or(|time_ms| {
             time_ms + (interval_factor * probe_ms).min(MAX_PROBE_INTERVAL_MS) <= self.time_ms
         });
         // Behind a queue, a probe would show nothing.

@@ -303,6 +303,25 @@ fn heavy_loss_and_jitter_leave_a_usable_rate_that_soon_recovers() {
     assert_eq!(failures, []);
 }
 
+/// Each burst waits long enough to start a probe, and ends before that probe does.
+#[test]
+fn short_bursts_on_a_lossy_path_do_not_keep_an_estimate_low() {
+    for case @ (node_count, burst_bytes) in [(2, 150_000), (2, 220_000), (4, 60_000), (16, 12_000)]
+    {
+        let mut bench = Bench::new(node_count, 1_000, 60);
+        bench.set_fault(0..1, FaultKind::Bandwidth { mbit_s: 20 });
+        bench.run_traffic(4_000, |_| ());
+        bench.assert_rate(20, case);
+        let impairment = Impairment { delay_ms: 0, jitter_ms: 0, loss_percent: 2.0 };
+        bench.set_fault(0..1, FaultKind::Delay(impairment));
+        while bench.get_mbit_s() < 192 {
+            assert!(bench.now_ms < 16_000, "{case:?}: {:?}", bench.reports);
+            bench.send_packet(Topic::Payments, burst_bytes, 1..node_count);
+            bench.run_traffic(200, |_| ());
+        }
+    }
+}
+
 #[test]
 fn heavy_loss_and_jitter_do_not_make_a_fast_link_limited() {
     for (node_count, round_trip_ms) in [(4, 0), (7, 200), (16, 200)] {
