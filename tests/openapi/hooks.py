@@ -4,6 +4,7 @@ import re
 
 import above_tip  # noqa: F401 (the import registers its hooks)
 import invalid_items  # noqa: F401
+import late_answers  # noqa: F401
 import near_expiry  # noqa: F401
 import schemathesis
 

@@ -11,6 +11,7 @@ import sys
 import time
 from pathlib import Path
 
+import late_answers  # noqa: F401 (the import wraps every request)
 import requests
 import schemathesis
 from near_expiry import check_overload_is_near_expiry

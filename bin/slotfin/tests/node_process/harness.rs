@@ -15,7 +15,7 @@ use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_testkit::{ReservedPort, reserve_ports};
 use slotfin_types::{ChainSpec, Genesis, NodeIndex, Reference, ValidatorIndex, hash_parts};
 
-use crate::support::{ChildGuard, fetch_json, wait_until};
+use crate::support::{ChildGuard, fetch_json, wait_for_value, wait_until};
 
 /// A free loopback address, which stays reserved until the test binary exits.
 pub fn allocate_address() -> String {
@@ -184,10 +184,16 @@ impl NodeProcess {
         serde_json::json!(amounts.into_iter().map(sign_payment).collect::<Vec<_>>())
     }
 
-    /// Submits a payment of `amount`, and returns its id.
+    /// Submits a payment of `amount`, and returns its id. A slow `fsync` or a pause of the machine
+    /// causes a 504 or a 429, after which a client sends the same payment again.
     pub fn submit_payment(&self, amount: u64) -> String {
-        let answer =
-            self.send_request("/v1/payments", Some(self.sign_payments([amount])[0].take()));
+        let payment = self.sign_payments([amount])[0].take();
+        let answer = wait_for_value(|| {
+            let answer = self.send_request("/v1/payments", Some(payment.clone()));
+            let is_late =
+                answer["status"] == "undecided" || answer["error"]["code"] == "overloaded";
+            (!is_late).then_some(answer)
+        });
         answer["id"].as_str().unwrap_or_else(|| panic!("refused: {answer}")).to_owned()
     }
 
@@ -206,7 +212,7 @@ impl NodeProcess {
 
     #[track_caller]
     pub fn wait_for_exit_code(&mut self) -> Option<i32> {
-        crate::support::wait_for_value(|| self.child.0.try_wait().unwrap()).code()
+        wait_for_value(|| self.child.0.try_wait().unwrap()).code()
     }
 
     #[track_caller]

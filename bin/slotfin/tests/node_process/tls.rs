@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::{
     harness::{TestNetwork, allocate_address},
-    support::wait_until,
+    support::{wait_for_value, wait_until},
 };
 
 /// Writes a new certificate with its key, and returns a client that trusts only it.
@@ -30,8 +30,13 @@ fn payments_are_served_over_tls_and_a_reload_takes_only_a_usable_certificate() {
     let node = network.start_ready_nodes(1).remove(0);
     let (url, payment) = (format!("https://{address}/v1/payments"), node.sign_payments([1]));
     let get_status = |client: &reqwest::blocking::Client| {
-        let response = client.post(&url).json(&payment[0]).send().ok()?;
-        Some(response.json::<Value>().ok()?["status"].as_str()?.to_owned())
+        wait_for_value(|| {
+            let Ok(response) = client.post(&url).json(&payment[0]).send() else {
+                return Some(None);
+            };
+            let answer: Value = response.json().unwrap();
+            (answer["status"] != "undecided").then(|| answer["status"].as_str().map(str::to_owned))
+        })
     };
     wait_until(|| get_status(&client).as_deref() == Some("finalized"));
 

@@ -38,7 +38,7 @@ pub(super) async fn query_allowance(
         parse_body(&body, MAX_SPECIAL_BYTES, "a JSON object with recipients")?;
     check_batch_size(request.recipients.len())?;
     state.check_current()?;
-    let timeout_ms = state.backend.get_spec().clock.timing.answer_timeout_ms();
+    let timeout_ms = state.backend.get_answer_timeout_ms();
     let query = state.backend.query_allowance(sender, request);
     let answer = tokio::time::timeout(Duration::from_millis(timeout_ms), query).await;
     let create_error = |_| {
