@@ -15,6 +15,7 @@ import {
 } from "../src/index.js";
 import { listSignerSubsets } from "../src/lanes/draft.js";
 import { type LaneOptions, LaneWriter } from "../src/lanes/writer.js";
+import { NO_LANE } from "../src/transaction-format.js";
 import { ModelChain } from "./lane-model.js";
 import { CHAIN_ID, wallet } from "./mock-node.js";
 
@@ -178,4 +179,12 @@ test("two signer subsets pay a draft once", TIMEOUT, async (context) => {
   });
   await Promise.all(submissions);
   assert.deepEqual(chain.applied, operations);
+});
+
+test("the zero lane, which has no record, is refused", TIMEOUT, async (context) => {
+  const [chain, rows] = [startChain(context), createRows(70)];
+  const signer = TransactionSigner.from(wallet);
+  const writer = new LaneWriter(chain.createNetwork(rows), signer, NO_LANE, rows, {});
+  await assert.rejects(writer.writeOperations(), { code: "rejected", message: /lane is zero/ });
+  assert.deepEqual(chain.applied, []);
 });

@@ -4,6 +4,7 @@
 
 import { Deadline, runInScope, sleep } from "../cancellation.js";
 import { LaneError, NodeError, NotAcceptedError, UndecidedError } from "../errors.js";
+import { parseHex } from "../hex.js";
 import { isTerminal, MAX_BATCH_TRANSACTIONS } from "../node.js";
 import { isConclusive } from "../node-pool.js";
 import { MAX_CONCURRENT_SETTLEMENTS } from "../submission-window.js";
@@ -111,6 +112,11 @@ export class LaneWriter {
   /** The lane's position, if it can be read. */
   async #readLane(signal: AbortSignal): Promise<LanePosition | undefined> {
     const { start, operations } = this;
+    // Its count stays 0, so each round would apply the first operations again.
+    if (!parseHex("lane", start.lane, 16).some(Boolean)) {
+      const message = "the lane is zero, which means none; expected one that records operations";
+      throw new LaneError("rejected", message, this.#progress);
+    }
     const record = await this.network
       .getLane(this.signer.sender, start.lane, this.#progress.height, signal)
       .catch((error) => {

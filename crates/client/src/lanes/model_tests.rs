@@ -207,6 +207,17 @@ async fn an_outbox_continues_from_its_stored_position() {
     assert_eq!(read_applied(&network, "refunds"), rows);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_zero_lane_which_has_no_record_is_refused() {
+    let (network, rows) = (ModelNetwork::start(0), create_rows(70));
+    let signer = TransactionSigner::from(WalletKey::derive_devnet(0));
+    let writer =
+        LaneWriter::new(&network, &signer, LanePosition::NONE, &rows, LaneOptions::default());
+    let error = writer.write_operations().await.unwrap_err();
+    assert!(matches!(error, LaneError::Rejected(_)) && error.to_string().contains("lane is zero"));
+    assert!(network.chain.lock().applied.is_empty());
+}
+
 fn get_account(wallet_index: u64) -> AccountKey {
     WalletKey::derive_devnet(wallet_index).get_account()
 }

@@ -177,6 +177,12 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
     /// Reads the lane as of `min_height` or later, and compares it with the operations.
     pub async fn read_progress(&self, min_height: Height) -> Result<LaneProgress, LaneError> {
         let (start, min_height) = (self.start, min_height.max(self.get_progress().height));
+        // Its count stays 0, so each round would apply the first operations again.
+        if start.lane == LanePosition::NONE.lane {
+            let message =
+                "the lane is zero, which means none; expected one that records operations";
+            return Err(LaneError::Rejected(Failure::new(0, message, true).rejection));
+        }
         let record =
             (self.network.get_lane(self.signer.get_sender(), start.lane, min_height).await)
                 .map_err(|error| LaneError::Undecided(format!("cannot read the lane: {error}")))?;
