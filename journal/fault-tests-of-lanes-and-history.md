@@ -3,7 +3,11 @@
 Model-run tests on real processes of 23796ab. Lanes, incremental backups, state differences, the lock's mirror and coded
 datagrams had each been tested or reviewed alone, but not together under random faults with a record that is checked.
 
-## Two payments that were paid twice
+## Three ways to pay again
+
+**The zero lane.** A writer took any position, and Rust exports `LanePosition::NONE`. That lane has no record, so its count stays 0.
+With 70 operations of 1, TypeScript's writer paid the first 62, failed on the rest, read a count of 0 and began again: 9,486 were paid
+in 156 slots. Each round counted as progress, so the timeout never came. Both writers now refuse that lane, as drafts did.
 
 **One name, two lanes.** `pay --name March` trimmed the name and converted it to lower case and NFC. Both libraries hashed it as
 given. A payment of 100 by the command, repeated with `writeLane` under the same name, paid 200; with `march` it paid 100. The
