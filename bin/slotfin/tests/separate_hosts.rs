@@ -179,6 +179,26 @@ fn a_node_that_is_not_ready_at_time_0_is_an_error() {
 }
 
 #[test]
+fn one_node_that_is_not_ready_fails_the_run_and_the_others_are_measured() {
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let run = Run::new("duration_s = 1", 2 * START_DELAY_MS);
+    let hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 40"));
+    let log_path = run.directory.path().join("host-2/scenario-network/logs/node-2.log");
+    wait_until(|| {
+        std::fs::read_to_string(&log_path).is_ok_and(|log| log.contains("node is ready"))
+    });
+    let threads = std::fs::read_dir(format!("/proc/{}/task", hosts[2].0.id())).unwrap();
+    let children = String::from_iter(threads.filter_map(|thread| {
+        std::fs::read_to_string(thread.unwrap().path().join("children")).ok()
+    }));
+    let node_pid = Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+    kill_process(node_pid, Signal::STOP).unwrap();
+    run.assert_client_output(1, "not every node was ready at time 0");
+    assert!(run.read_report()["payments"]["finalized"].as_u64().unwrap() > 0);
+}
+
+#[test]
 fn hosts_with_different_arguments_are_refused() {
     for (flags, expected_text) in [
         ("--seed 6", "host 1 differs from the client"),

@@ -204,15 +204,26 @@ pub(crate) fn start_traffic(nodes: Arc<NodeSet>, run: RunDescription) -> anyhow:
     Session::start(nodes, run, Some(LoadShare::WHOLE)).map(drop)
 }
 
-/// Waits until every node is ready, checks that they are the scenario's network, and sets time 0.
+/// Waits until every node is ready, and then calls [`describe_run`].
 pub(crate) async fn prepare_run(
+    nodes: &NodeSet,
+    scenario: Scenario,
+    capacity_tps: u32,
+    start_time_ms: Option<UnixMs>,
+) -> anyhow::Result<RunDescription> {
+    nodes.wait_until_ready(READY_TIMEOUT_MS).await?;
+    describe_run(nodes, scenario, capacity_tps, start_time_ms).await
+}
+
+/// Checks that the answering nodes are the scenario's network, and sets time 0.
+pub(crate) async fn describe_run(
     nodes: &NodeSet,
     mut scenario: Scenario,
     capacity_tps: u32,
     start_time_ms: Option<UnixMs>,
 ) -> anyhow::Result<RunDescription> {
-    nodes.wait_until_ready(READY_TIMEOUT_MS).await?;
-    let status = nodes.get_status(NodeIndex(0)).context("node 0 stopped answering")?;
+    let status = nodes.iter_nodes().find_map(|node| nodes.get_status(node));
+    let status = status.context("the nodes stopped answering")?;
     for (node, other) in nodes.iter_nodes().filter_map(|node| Some((node, nodes.get_status(node)?)))
     {
         ensure!(
@@ -280,7 +291,7 @@ pub(crate) async fn observe_run(
 ) -> anyhow::Result<RunDescription> {
     let (nodes, mut run) = (session.nodes.clone(), session.run.clone());
     let first_slot = run.get_clock().get_slot(run.start_ms);
-    eprintln!("every node is ready; time 0 is {} ms, in slot {first_slot}", run.start_ms);
+    eprintln!("time 0 is {} ms, in slot {first_slot}", run.start_ms);
     tokio::spawn(diagnostics::record_stalls(session.clone()));
     let genesis_nodes = nodes.get_entry_nodes();
     genesis_nodes.iter().for_each(|&node| session.observe_node(node));

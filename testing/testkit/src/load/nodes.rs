@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::bail;
+use anyhow::{Context as _, bail};
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use slotfin_client::{normalize_url, redact_url};
 use slotfin_types::{
-    Height, NodeIndex,
+    Height, NodeIndex, UnixMs,
     api::{BlockResponse, StatusResponse},
 };
 
@@ -241,6 +241,38 @@ impl NodeSet {
             }
             eprintln!("waiting for nodes {states}");
         }
+        Ok(())
+    }
+
+    /// Waits until every node is ready or, shortly before `start_ms`, over two thirds of them. A node
+    /// that is not ready by `start_ms` fails the run, which still measures the others.
+    pub(crate) async fn wait_until_mostly_ready(
+        self: &Arc<Self>,
+        start_ms: UnixMs,
+    ) -> anyhow::Result<()> {
+        /// The time that the machines of a run need between readiness and time 0.
+        const PREPARATION_MS: u64 = 5_000;
+        let get_timeout_ms = |time_ms: UnixMs| time_ms.saturating_sub(read_clock_ms());
+        let early_ms = start_ms.saturating_sub(PREPARATION_MS);
+        if self.wait_until_ready(get_timeout_ms(early_ms)).await.is_ok() {
+            return Ok(());
+        }
+        let nodes = self.clone();
+        let wait_for_all = async move {
+            let readiness = nodes.wait_until_ready(get_timeout_ms(start_ms)).await;
+            readiness.context("not every node was ready at time 0; choose a later --start-time-ms")
+        };
+        let are_most_ready =
+            || self.list_ready_nodes().len() * 3 > self.get_entry_nodes().len() * 2;
+        if !wait_until(start_ms, are_most_ready).await {
+            return wait_for_all.await;
+        }
+        let nodes = self.clone();
+        tokio::spawn(async move {
+            if let Err(error) = wait_for_all.await {
+                nodes.report_violation(Check::Run, format!("{error:#}"));
+            }
+        });
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use crate::{
     cluster::{ChainSettings, Layout},
     conditions::FaultWindow,
     files::{create_directory, write_json},
-    load::{LoadShare, NodeSet, Sampling, Session, create_client, observe_run, prepare_run},
+    load::{LoadShare, NodeSet, Sampling, Session, create_client, describe_run, observe_run},
     records::{RECORDS_DIRECTORY, Recorder, RunDescription},
     runtime::{read_clock_ms, run_on_all_cores},
     scenario::Scenario,
@@ -87,7 +87,7 @@ async fn execute_run(
     Ok(run)
 }
 
-/// Waits until the nodes of `plan` are ready, and adopts the clock of `first_host`.
+/// Waits until most nodes of `plan` are ready, and adopts the clock of `first_host`.
 pub(super) async fn connect_to_nodes(
     first_host: &Machine,
     plan: &RunPlan,
@@ -99,11 +99,10 @@ pub(super) async fn connect_to_nodes(
         (plan.group.list_api_urls(scenario.get_total_node_count())?, plan.group.start_time_ms);
     let nodes =
         NodeSet::with_sampling(&urls, scenario.network.nodes, recorder, Sampling::Delegated)?;
-    let readiness = nodes.wait_until_ready(start_ms.saturating_sub(read_clock_ms())).await;
-    readiness.context("not every node was ready at time 0; choose a later --start-time-ms")?;
+    nodes.wait_until_mostly_ready(start_ms).await?;
     retry_until(start_ms, || first_host.adopt_clock()).await?;
     eprintln!("{:.1} s remain until time 0", start_ms.saturating_sub(read_clock_ms()) as f64 / 1e3);
-    let run = prepare_run(&nodes, scenario.clone(), capacity_tps, Some(start_ms)).await?;
+    let run = describe_run(&nodes, scenario.clone(), capacity_tps, Some(start_ms)).await?;
     let (actual, expected) = (run.chain_id, plan.chain_id);
     ensure!(actual == expected, "the nodes have chain id {actual}, but their hosts {expected}");
     Ok((nodes, run))
