@@ -152,7 +152,7 @@ impl Digests {
         signed.signature = self.keys.sign_root(&spec.set.get_member(node)?.identity, &root)?;
         let exchange = self.open_exchange(context, round)?;
         exchange.statements.insert_statement(Statement { list: list.clone().into(), signed });
-        exchange.repair = (!list.is_final).then(|| RepairSchedule::new(context.now()));
+        exchange.repair = (!list.is_final).then(|| RepairSchedule::new(context));
         let digest = exchange.statements.build_digest(&[node.to_usize()].into_iter().collect())?;
         self.collect_statement(context, detector, round, node);
         let recipients = self.row.iter().map(to_node).filter(|peer| *peer != node);
@@ -240,7 +240,7 @@ impl Digests {
     pub fn record_vote(&mut self, context: &Context, round: Round) {
         if let Some(exchange) = self.exchanges.get_mut(&round) {
             exchange.has_voted = true;
-            self.survey = Some((round, context.now() + schedule::SURVEY_DELAY_MS));
+            self.survey = Some((round, context.now() + schedule::get_survey_delay_ms(context)));
         }
     }
 

@@ -2,14 +2,25 @@
 
 use slotfin_types::{Bitfield, UnixMs};
 
+use crate::context::Context;
+
 /// How long a statement waits for further ones of its row.
 const FLUSH_DELAY_MS: u64 = 50;
 /// How long repair waits for half of the row. Until then, the other rows are probably late too.
-const MAX_ROW_WAIT_MS: u64 = 600;
-const PULL_PERIOD_MS: u64 = 60;
+const MAX_ROW_WAIT_PERIODS: u64 = 10;
+const MIN_PULL_PERIOD_MS: u64 = 60;
 const PULL_COUNT: u32 = 8;
+
+/// It grows with the time to verify all statements, or a late statement would count as withheld, and
+/// the direct requests would delay the next ones.
+fn get_pull_period_ms(context: &Context) -> u64 {
+    MIN_PULL_PERIOD_MS.max(context.timing().exchange_ms(context.membership().node_count()) / 5)
+}
+
 /// How long after its vote a node still expects the statements of live hosts: a flush and a pull.
-pub(super) const SURVEY_DELAY_MS: u64 = FLUSH_DELAY_MS + PULL_PERIOD_MS;
+pub(super) fn get_survey_delay_ms(context: &Context) -> u64 {
+    FLUSH_DELAY_MS + get_pull_period_ms(context)
+}
 
 /// The statements of the row that this node has yet to pass on.
 #[derive(Default)]
@@ -48,12 +59,18 @@ pub(super) enum RepairStep {
 pub(super) struct RepairSchedule {
     /// When the other rows have probably made their statements.
     start_time: UnixMs,
+    period_ms: u64,
     attempt_index: u32,
 }
 
 impl RepairSchedule {
-    pub fn new(now: UnixMs) -> Self {
-        Self { start_time: now + MAX_ROW_WAIT_MS, attempt_index: 0 }
+    pub fn new(context: &Context) -> Self {
+        let period_ms = get_pull_period_ms(context);
+        Self {
+            start_time: context.now() + MAX_ROW_WAIT_PERIODS * period_ms,
+            period_ms,
+            attempt_index: 0,
+        }
     }
 
     pub fn record_half_of_row(&mut self, now: UnixMs) {
@@ -62,7 +79,7 @@ impl RepairSchedule {
 
     /// `None` after the last step.
     pub fn get_due_time(self, hop_ms: u64) -> Option<UnixMs> {
-        let delay_ms = hop_ms + PULL_PERIOD_MS * u64::from(self.attempt_index + 1);
+        let delay_ms = hop_ms + self.period_ms * u64::from(self.attempt_index + 1);
         (self.attempt_index <= PULL_COUNT).then_some(self.start_time + delay_ms)
     }
 
@@ -73,5 +90,29 @@ impl RepairSchedule {
             ..PULL_COUNT => RepairStep::Pull { attempt_index },
             _ => RepairStep::RequestDirectly,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::{ChainSpec, Genesis, NodeIndex};
+
+    use super::*;
+
+    #[test]
+    fn direct_requests_wait_longer_in_a_network_of_over_a_thousand_nodes() {
+        let request_times = [200, 1_000, 4_096].map(|node_count| {
+            let hosts = (0..node_count as u32).map(|index| (NodeIndex(index), 1));
+            let spec = ChainSpec::new(Genesis::without_keys(node_count, hosts)).unwrap();
+            let mut schedule = RepairSchedule::new(&Context::new(spec.into(), NodeIndex(0), 0));
+            schedule.record_half_of_row(0);
+            let steps =
+                std::iter::from_fn(|| Some((schedule.get_due_time(0)?, schedule.take_step())));
+            steps.last().unwrap()
+        });
+        assert_eq!(
+            request_times,
+            [540, 540, 1_836].map(|time| (time, RepairStep::RequestDirectly))
+        );
     }
 }
