@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use slotfin_network::{ControlEvent, LinkFault, NetworkFaults};
 use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, Timing, Topic};
 
-use crate::harness::{make_packet, receive_item, start_mesh, wait_until};
+use crate::harness::{TestNode, make_packet, make_spec, receive_item, start_mesh, wait_until};
 
 #[test]
 fn each_topic_arrives_intact_in_both_directions() {
@@ -28,6 +28,22 @@ fn each_topic_arrives_intact_in_both_directions() {
             nodes[sender].send_packet(recipient, &packet);
             assert_eq!(nodes[recipient as usize].receive_packet(packet.topic), packet);
         }
+    }
+}
+
+/// The answer follows a received packet, so it requests no acknowledgement.
+#[test]
+fn an_answer_arrives_intact_in_a_large_network() {
+    let spec = make_spec(1_000);
+    let first = TestNode::start_node(&spec, 0, []);
+    let second = TestNode::start_node(&spec, 1, [&first]);
+    for node in [&first, &second] {
+        assert!(matches!(node.receive_event(), ControlEvent::Connected(..)));
+    }
+    let packet = make_packet(Topic::Control, 0, 100_000);
+    for (sender, recipient, index) in [(&first, &second, 1), (&second, &first, 0)] {
+        sender.send_packet(index, &packet);
+        assert_eq!(recipient.receive_packet(Topic::Control), packet);
     }
 }
 
