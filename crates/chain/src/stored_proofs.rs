@@ -16,7 +16,7 @@ fn is_within_limits(membership: &Membership, certificate: &Certificate) -> bool 
 
 /// A proof of the same block as the finality proof `stored` that is within the limits. `None` if
 /// that needs a proving job; the proof of a descendant then takes its place.
-pub(crate) fn select_servable_proof(
+pub fn select_servable_proof(
     sets: &ValidatorSets,
     stored: CertifiedCheckpoint,
 ) -> Option<CertifiedCheckpoint> {
@@ -30,16 +30,6 @@ pub(crate) fn select_servable_proof(
         None => stored.certificate.minimize(&spec.membership).ok()?.get_finality(),
     }
     .filter(|proof| is_within_limits(&spec.membership, &proof.certificate))
-}
-
-impl crate::EpochRegistry {
-    /// Like a node, turns a stored finality proof into one within the limits, if it can.
-    pub fn select_servable_proof(
-        sets: &ValidatorSets,
-        stored: CertifiedCheckpoint,
-    ) -> Option<CertifiedCheckpoint> {
-        select_servable_proof(sets, stored)
-    }
 }
 
 /// Minimizes `stored`, and if that is not enough, merges the pieces of each vote message at the

@@ -71,8 +71,8 @@ impl NodeSecrets {
             .map_err(|reason| KeyFileError::Invalid(path.into(), reason))
     }
 
-    /// The parsers' own messages quote values, so they are replaced.
-    fn parse_json(text: &str) -> Result<Self, String> {
+    /// Parses the text of a key file. The parsers' own messages quote values, so they are replaced.
+    pub fn parse_json(text: &str) -> Result<Self, String> {
         let file: KeyFile =
             parse_secret_json(text, "format_version, identity_seed and validator_keys")?;
         check_format_version(file.format_version, FORMAT_VERSION)?;

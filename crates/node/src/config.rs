@@ -35,9 +35,16 @@ pub struct NodeConfig {
     /// The opening balances that genesis commits to.
     pub accounts_file: PathBuf,
     /// The node's secret keys, readable by the owner only.
-    pub key_file: PathBuf,
+    pub key_file: Option<PathBuf>,
+    /// In place of `key_file`: a program that prints that file, with its arguments.
+    pub key_command: Option<Vec<String>>,
     /// The keys that replace those of `key_file` in a rotation. The node uses whichever an epoch names.
     pub next_key_file: Option<PathBuf>,
+    /// In place of `next_key_file`: a program that prints that file, with its arguments.
+    pub next_key_command: Option<Vec<String>>,
+    /// The directory of the configuration file, in which those programs run.
+    #[serde(skip)]
+    pub base_directory: PathBuf,
     /// A trusted checkpoint: the handovers from genesis to an epoch, as a JSON array.
     pub checkpoint_file: Option<PathBuf>,
     /// The directory of blocks, snapshots and signing watermarks.
@@ -124,18 +131,15 @@ impl NodeConfig {
         let config: Self = parse_config_text(text)?;
         check_clock_advance(config.clock_advance_ms)?;
         config.network.validate_lists()?;
+        config.check_key_sources()?;
         crate::archives::check_locations(&config.chain)?;
         Ok(config)
     }
 
     fn resolve_paths(&mut self, base_directory: &Path) {
-        let required = [
-            &mut self.genesis_file,
-            &mut self.accounts_file,
-            &mut self.key_file,
-            &mut self.data_dir,
-        ];
+        let required = [&mut self.genesis_file, &mut self.accounts_file, &mut self.data_dir];
         let optional = [
+            &mut self.key_file,
             &mut self.next_key_file,
             &mut self.checkpoint_file,
             &mut self.audit_log,
@@ -143,6 +147,7 @@ impl NodeConfig {
         ];
         let paths = required.into_iter().chain(optional.into_iter().flatten());
         resolve_config_paths(base_directory, paths, &mut self.api);
+        self.base_directory = base_directory.into();
         crate::archives::resolve_locations(base_directory, &mut self.chain);
     }
 }
@@ -262,7 +267,7 @@ mod tests {
         let mut config = NodeConfig::parse_toml(REQUIRED_KEYS).unwrap();
         config.resolve_paths(Path::new("/etc/slotfin"));
         assert_eq!(config.data_dir, Path::new("/etc/slotfin/d"));
-        assert_eq!(config.key_file, Path::new("/k"));
+        assert_eq!(config.key_file.unwrap(), Path::new("/k"));
     }
 
     #[test]
@@ -281,6 +286,9 @@ mod tests {
         for (text, expected) in [
             ("[api]\nlisten = 'nowhere'".to_owned(), "api.listen"),
             ("[network]\nlisen = '127.0.0.1:1'".to_owned(), "lisen"),
+            ("key_command = ['cat']".to_owned(), "both key_file and key_command"),
+            ("next_key_command = 'cat k'".to_owned(), "next_key_command"),
+            ("next_key_command = []".to_owned(), "next_key_command is empty"),
             ("[chain]\narchive_urls = ['a', 'ftp://b']".to_owned(), "chain.archive_urls[1]"),
             ("[network]\nadvertise = ['localhost']".to_owned(), "network.advertise has"),
             ("[network]\nadvertise = ['0.0.0.0:1']".to_owned(), "network.advertise has"),

@@ -102,17 +102,16 @@ fn restart_program() -> io::Error {
 }
 
 impl LocalNode {
-    /// `secrets` are those of `key_file`. Binds `directory` to the node.
+    /// `held_secrets` are the current keys and any next ones. Binds `directory` to the node.
     pub fn load(
         config: &NodeConfig,
         spec: &Arc<ChainSpec>,
-        secrets: &NodeSecrets,
+        held_secrets: &[NodeSecrets],
         directory: &DataDirectory,
     ) -> anyhow::Result<Self> {
+        let secrets = &held_secrets[0];
         let keys = Arc::new(KeyRing::new(secrets.clone()));
-        if let Some(path) = &config.next_key_file {
-            keys.add_secrets(NodeSecrets::read_file(path).context("cannot load next_key_file")?);
-        }
+        held_secrets[1..].iter().for_each(|next_secrets| keys.add_secrets(next_secrets.clone()));
         let sets = load_sets(spec, config.checkpoint_file.as_deref(), directory)?;
         let (latest, identities) = (sets.get_latest(), list_identities(&keys));
         let member = identities.iter().find_map(|identity| latest.set.find_node(identity));
@@ -120,8 +119,11 @@ impl LocalNode {
             secrets.check_validators(&latest, node).map_err(anyhow::Error::msg).with_context(
                 || {
                     format!(
-                        "key_file {} (node {node}) does not match the validator set of epoch {}",
-                        config.key_file.display(),
+                        "{} (node {node}) does not match the validator set of epoch {}",
+                        (config.key_file.as_ref()).map_or("key_command".into(), |path| format!(
+                            "key_file {}",
+                            path.display()
+                        )),
                         latest.epoch
                     )
                 },

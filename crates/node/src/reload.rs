@@ -1,21 +1,20 @@
 //! SIGHUP: reopens the audit log, and reloads the `[network]` table except `listen`, the key files and
 //! the TLS certificate.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, anyhow};
 use slotfin_api::{ApiConfig, TlsCertificate, TlsConfig};
-use slotfin_crypto::NodeSecrets;
 use tokio::{
     signal::unix::Signal,
     sync::{Semaphore, oneshot},
 };
 
-use crate::{DriverContext, NetworkConfig, NodeConfig, audit_log::AuditLog};
+use crate::{
+    DriverContext, NetworkConfig, NodeConfig,
+    audit_log::AuditLog,
+    key_source::{COMMAND_TIMEOUT, KeySource, SETTING_NAMES},
+};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each kind of file. A read that has timed out keeps its thread until it returns.
@@ -27,12 +26,17 @@ pub type ConfigLoader = Box<dyn Fn() -> anyhow::Result<NodeConfig> + Send + Sync
 /// Reads one kind of file with a timeout. A pipe without a writer, or a hung mount, blocks for ever.
 pub(crate) struct FileReader {
     description: &'static str,
+    timeout: Duration,
     threads: Arc<Semaphore>,
 }
 
 impl FileReader {
     pub fn new(description: &'static str) -> Self {
-        Self { description, threads: Arc::new(Semaphore::new(MAX_BLOCKED_READS)) }
+        Self {
+            description,
+            timeout: READ_TIMEOUT,
+            threads: Arc::new(Semaphore::new(MAX_BLOCKED_READS)),
+        }
     }
 
     /// The result of a read that ends after the timeout is dropped.
@@ -47,8 +51,11 @@ impl FileReader {
             let (sender, receiver) = oneshot::channel();
             let thread = std::thread::Builder::new().name("reload".into());
             thread.spawn(move || drop((sender.send(read()), permit)))?;
-            tokio::time::timeout(READ_TIMEOUT, receiver).await.map_err(|_| {
-                anyhow!("the read is blocked after {READ_TIMEOUT:?}, as on a pipe or a hung mount")
+            tokio::time::timeout(self.timeout, receiver).await.map_err(|_| {
+                anyhow!(
+                    "the read is blocked after {:?}, as on a pipe or a hung mount",
+                    self.timeout
+                )
             })??
         };
         wait_for_result.await.with_context(|| format!("cannot load {}", self.description))
@@ -82,8 +89,15 @@ impl Reloader {
     /// prevents the reload of an independent file.
     pub async fn handle_signals(self, mut hangup: Signal) {
         let reloader = Arc::new(self);
-        let [audit_reader, config_reader, key_reader, next_key_reader] =
-            ["audit_log", "the configuration", "key_file", "next_key_file"].map(FileReader::new);
+        let [audit_reader, config_reader] = ["audit_log", "the configuration"].map(FileReader::new);
+        let key_readers =
+            HashMap::<_, _>::from_iter(SETTING_NAMES.into_iter().flat_map(|[file, command]| {
+                let timeout = COMMAND_TIMEOUT + READ_TIMEOUT;
+                [
+                    (file, FileReader::new(file)),
+                    (command, FileReader { timeout, ..FileReader::new(command) }),
+                ]
+            }));
         let certificate_reader = FileReader::new("the files of api.tls");
         while hangup.recv().await.is_some() {
             if let Some(log) = reloader.audit_log.clone()
@@ -101,23 +115,19 @@ impl Reloader {
                 }
             };
             let mut is_complete = true;
-            for (reader, path) in [
-                (&key_reader, Some(&config.key_file)),
-                (&next_key_reader, config.next_key_file.as_ref()),
-            ] {
-                if let Some(path) = path
-                    && let Err(error) = reloader.load_keys(reader, path).await
-                {
-                    tracing::error!("reloaded the peers, but kept the loaded keys: {error:#}");
-                    is_complete = false;
-                }
-            }
             let certificate = reloader.certificate.as_ref();
             if let Err(error) =
-                certificate_reader.reload_certificate(certificate, config.api.tls).await
+                certificate_reader.reload_certificate(certificate, config.api.tls.clone()).await
             {
                 tracing::error!("kept the loaded TLS certificate: {error:#}");
                 is_complete = false;
+            }
+            // Last, because a command may take long.
+            for (name, source) in config.list_key_sources() {
+                if let Err(error) = reloader.load_keys(&key_readers[name], source).await {
+                    tracing::error!("reloaded the peers, but kept the loaded keys: {error:#}");
+                    is_complete = false;
+                }
             }
             if is_complete {
                 tracing::info!("reloaded the configuration");
@@ -125,9 +135,9 @@ impl Reloader {
         }
     }
 
-    async fn load_keys(&self, reader: &FileReader, path: &Path) -> anyhow::Result<()> {
-        let (DriverContext { keys, network, .. }, path) = (&self.context, PathBuf::from(path));
-        keys.add_secrets(reader.run_read(move || Ok(NodeSecrets::read_file(&path)?)).await?);
+    async fn load_keys(&self, reader: &FileReader, source: KeySource) -> anyhow::Result<()> {
+        let DriverContext { keys, network, .. } = &self.context;
+        keys.add_secrets(reader.run_read(move || source.read_secrets()).await?);
         let seeds = keys.list_secrets().iter().map(|held| *held.get_identity_seed()).collect();
         Ok(network.set_identity_seeds(seeds)?)
     }
@@ -147,14 +157,16 @@ impl Reloader {
         }
         let fixed_values = NodeConfig {
             key_file: initial.key_file.clone(),
+            key_command: initial.key_command.clone(),
             next_key_file: initial.next_key_file.clone(),
+            next_key_command: initial.next_key_command.clone(),
             network: NetworkConfig { listen: config.network.listen, ..initial.network.clone() },
             api: ApiConfig { tls, ..config.api.clone() },
             ..config.clone()
         };
         if fixed_values != *initial {
             tracing::warn!(
-                "only key_file, next_key_file, [network] except listen, and the files of api.tls \
+                "only the keys, [network] except listen, and the files of api.tls \
                  are reloaded; the other changed values need a restart"
             );
         }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context as _, bail, ensure};
 use serde_json::json;
 use slotfin_crypto::EpochKeys;
-use slotfin_node::{EpochRegistry, check_accounts_file, open_archive};
+use slotfin_node::{check_accounts_file, open_archive, select_servable_proof};
 use slotfin_storage::{
     Archive, Disk as _, DiskFile, ExportSetup, OpenMode, RealDisk, export_archive,
 };
@@ -79,7 +79,7 @@ fn export_blocks(args: ExportArgs, output: Output) -> anyhow::Result<ExitCode> {
     let sets = load_sets(&config, &spec, &config.data_dir)?;
     let is_proof_valid = create_proof_verifier(sets.clone(), &config.data_dir)?;
     let select_proof = |proof: CertifiedCheckpoint| match is_proof_valid(&proof) {
-        true => Ok(EpochRegistry::select_servable_proof(&sets, proof)),
+        true => Ok(select_servable_proof(&sets, proof)),
         false => Err("has an invalid finality proof".into()),
     };
     let setup = ExportSetup {

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::Context as _;
@@ -20,7 +20,7 @@ pub struct DataOptions {
     /// Overrides genesis_file
     #[arg(long, env = "SLOTFIN_GENESIS_FILE", value_name = "FILE")]
     genesis_file: Option<PathBuf>,
-    /// Overrides key_file
+    /// Overrides key_file and key_command
     #[arg(long, env = "SLOTFIN_KEY_FILE", value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Overrides data_dir
@@ -36,7 +36,7 @@ impl DataOptions {
     pub fn load_config(self) -> anyhow::Result<(NodeConfig, ChainSpec)> {
         let mut config = NodeConfig::read_file(&self.config)?;
         config.genesis_file = self.genesis_file.unwrap_or(config.genesis_file);
-        config.key_file = self.key_file.unwrap_or(config.key_file);
+        config.override_key_file(self.key_file);
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
         config.audit_log = self.audit_log.or(config.audit_log);
         let spec = read_genesis(&config.genesis_file)?;
@@ -60,16 +60,22 @@ pub fn load_sets(
     Ok(sets)
 }
 
-/// The index that any of `sets` gives to `key_file` or `next_key_file`; `None` for an observer.
+/// The current keys and any next ones. A process has one configuration, and reads them once, because a
+/// `key_command` may prompt for a passphrase.
+pub fn load_secrets(config: &NodeConfig) -> anyhow::Result<&'static [NodeSecrets]> {
+    static SECRETS: OnceLock<Vec<NodeSecrets>> = OnceLock::new();
+    match SECRETS.get() {
+        Some(secrets) => Ok(secrets),
+        None => config.read_secrets().map(|secrets| &SECRETS.get_or_init(|| secrets)[..]),
+    }
+}
+
+/// The index that any of `sets` gives to the current or the next keys; `None` for an observer.
 pub fn find_node_index(
     config: &NodeConfig,
     sets: &ValidatorSets,
 ) -> anyhow::Result<Option<NodeIndex>> {
-    let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
-    let next_secrets = (config.next_key_file.as_deref().map(NodeSecrets::read_file).transpose())
-        .context("cannot load next_key_file")?;
-    let (indexes, held_secrets) =
-        (sets.map_identities(), [secrets].into_iter().chain(next_secrets));
+    let (indexes, held_secrets) = (sets.map_identities(), load_secrets(config)?.iter());
     // A node that has left and joined again has a higher index than before.
     Ok(held_secrets.filter_map(|secrets| indexes.get(&secrets.get_identity()).copied()).max())
 }
@@ -83,7 +89,7 @@ pub fn find_directory_owner(
     data_directory: &Path,
 ) -> anyhow::Result<Option<NodeIndex>> {
     let index = find_node_index(config, sets)?;
-    let secrets = NodeSecrets::read_file(&config.key_file)?;
+    let secrets = &load_secrets(config)?[0];
     let owner = DataDirectory::read_owner(&RealDisk::new(data_directory))?;
     let mut specs = (0..).map_while(|epoch| sets.get_for_epoch(Epoch(epoch)));
     let has_had_index =

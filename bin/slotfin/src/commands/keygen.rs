@@ -8,7 +8,7 @@ use slotfin_crypto::{NodeSecrets, WalletKey};
 use slotfin_genesis::{PublicNode, check_name};
 use slotfin_types::{Genesis, directories::create_directories};
 
-use super::{change::operator_file::PublicOperator, output::Output};
+use super::{change::operator_file::PublicOperator, key_options::KeyCommandOption, output::Output};
 
 /// The arguments of `slotfin keygen`.
 #[derive(clap::Args)]
@@ -48,8 +48,10 @@ struct OperatorArgs {
     #[command(flatten)]
     destination: Destination,
     /// Write only the public file, for the key in this secret file of an operator or a node
-    #[arg(long = "from", value_name = "FILE")]
+    #[arg(long = "from", id = "key", value_name = "FILE")]
     existing_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    key_command: KeyCommandOption,
 }
 
 #[derive(clap::Args)]
@@ -115,23 +117,24 @@ fn generate_observer(destination: &Destination, output: Output) -> anyhow::Resul
 
 fn generate_operator(args: &OperatorArgs, output: Output) -> anyhow::Result<ExitCode> {
     let public_path = args.destination.prepare_path("operator.public.json")?;
-    let (secrets, key_path) = match &args.existing_key_file {
-        Some(path) => (NodeSecrets::read_file(path)?, path.clone()),
+    let (secrets, key_path) = match args.key_command.select_source(args.existing_key_file.as_ref())
+    {
+        Some(source) => (source.read_secrets()?, args.existing_key_file.clone()),
         None => {
             let (secrets, path) =
                 (NodeSecrets::generate(0), args.destination.prepare_path("operator.json")?);
             secrets.write_file(&path)?;
-            (secrets, path)
+            (secrets, Some(path))
         }
     };
     PublicOperator::new(&secrets).write_file(&public_path)?;
-    let (operator_key, key_file, public_file) =
-        (secrets.get_identity(), key_path.to_string_lossy(), public_path.to_string_lossy());
+    let (operator_key, public_file) = (secrets.get_identity(), public_path.to_string_lossy());
+    let key_file = key_path.map(|path| path.display().to_string());
+    let key_line =
+        key_file.as_ref().map_or(String::new(), |file| format!("secret file   {file}\n"));
     output.print_result(
         &json!({ "operator_key": operator_key, "key_file": key_file, "public_file": public_file }),
-        &format!(
-            "operator key  {operator_key}\nsecret file   {key_file}\npublic file   {public_file}"
-        ),
+        &format!("operator key  {operator_key}\n{key_line}public file   {public_file}"),
     )
 }
 

@@ -19,7 +19,7 @@ pub struct Args {
     /// Overrides accounts_file
     #[arg(long, env = "SLOTFIN_ACCOUNTS_FILE", value_name = "FILE")]
     accounts_file: Option<PathBuf>,
-    /// Overrides key_file
+    /// Overrides key_file and key_command
     #[arg(long, env = "SLOTFIN_KEY_FILE", value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Overrides data_dir
@@ -44,7 +44,7 @@ fn load_config(args: Args) -> anyhow::Result<NodeConfig> {
     let mut config = NodeConfig::read_file(&args.config)?;
     config.genesis_file = args.genesis_file.unwrap_or(config.genesis_file);
     config.accounts_file = args.accounts_file.unwrap_or(config.accounts_file);
-    config.key_file = args.key_file.unwrap_or(config.key_file);
+    config.override_key_file(args.key_file);
     config.data_dir = args.data_dir.unwrap_or(config.data_dir);
     config.audit_log = args.audit_log.or(config.audit_log);
     config.network.listen = args.network_listen.unwrap_or(config.network.listen);

@@ -4,6 +4,7 @@
 
 mod allowances;
 mod archives;
+mod balances;
 mod blocked_files;
 mod deployment;
 mod followers;
@@ -11,6 +12,7 @@ mod foreign_files;
 mod halts;
 mod harness;
 mod history;
+mod key_commands;
 mod membership;
 mod monitoring;
 mod recovery;

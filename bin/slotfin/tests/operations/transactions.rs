@@ -174,6 +174,14 @@ fn the_issuer_mints_recovers_a_frozen_wallet_and_burns() {
     network.expect_output("receipt verify freeze.json --genesis genesis.json", 0, "freeze @1");
     assert_eq!(network.expect_success("account @1 @node")["is_frozen"], true);
     network.expect_output("pay --devnet-wallet 1 --to @2 --amount 1 @node", 1, "frozen");
+    network.expect_success("backup backup --config node-0.toml");
+    let export = network.expect_success("export-balances --config node-0.toml --data-dir backup");
+    assert_eq!(export["total_balance"], (SUPPLY + 1_000).to_string());
+    let restricted_text = fs::read_to_string(network.resolve_path("restricted.csv")).unwrap();
+    assert!(
+        restricted_text
+            .ends_with(&format!("\n{},{DEVNET_WALLET_BALANCE},frozen,,\n", get_address(1)))
+    );
     let [frozen_row, other_row] = [1, 20].map(|index| format!("{},5\n", get_address(index)));
     let payroll = "pay --devnet-wallet 0 --file payroll.csv --name may @node";
     network.write_file("payroll.csv", &format!("to,amount\n{other_row}{frozen_row}"));

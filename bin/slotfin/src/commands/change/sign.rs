@@ -19,7 +19,7 @@ use super::{
     file::{FileOptions, VerifiedChange, insert_signature, write_change},
     report::print_change,
 };
-use crate::commands::output::Output;
+use crate::commands::{key_options::KeyCommandOption, output::Output};
 
 /// Lets a node learn of a change that was just submitted, load its keys and open its sessions.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,10 +29,21 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(clap::Args)]
 pub struct Args {
     /// The secret key file that signs
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "key_command")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    key_command: KeyCommandOption,
     #[command(flatten)]
     options: FileOptions,
+}
+
+impl Args {
+    fn read_secrets(&self) -> anyhow::Result<NodeSecrets> {
+        self.key_command
+            .select_source(self.key.as_ref())
+            .context("--key is missing")?
+            .read_secrets()
+    }
 }
 
 /// The options of `accept`.
@@ -50,8 +61,8 @@ fn sign_digest(secrets: &NodeSecrets, node: NodeIndex, digest: Hash) -> NodeSign
     NodeSignature { node, signature: ChangeSignature(key.sign_root(&digest)) }
 }
 
-pub fn approve_change(Args { key, options }: &Args, output: Output) -> anyhow::Result<ExitCode> {
-    let secrets = NodeSecrets::read_file(key)?;
+pub fn approve_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
+    let (secrets, options) = (args.read_secrets()?, &args.options);
     options.nodes.run_with_client(async |client| {
         let mut verified = options.load_change(&client).await?;
         let (public_key, epoch) = (secrets.get_identity(), verified.spec.epoch);
@@ -68,13 +79,13 @@ pub fn approve_change(Args { key, options }: &Args, output: Output) -> anyhow::R
 }
 
 pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCode> {
-    let Args { key, options } = &args.signing;
+    let options = &args.signing.options;
     let node_count = options.nodes.split_nodes().len();
     ensure!(
         node_count == 1,
         "--node or SLOTFIN_NODES names {node_count} nodes, expected only the API of the accepting node"
     );
-    let secrets = NodeSecrets::read_file(key)?;
+    let secrets = args.signing.read_secrets()?;
     options.nodes.run_with_client(async |client| {
         let mut verified = options.load_change(&client).await?;
         let (identity, id) = (secrets.get_identity(), verified.signed.change.compute_id());
