@@ -75,7 +75,7 @@ groups:
           runbook: docs/runbook.md#finality-is-slow
 
       - alert: SlotfinRefusingPayments
-        expr: sum without (code) (rate(slotfin_payments_refused_total{code=~"overloaded|no_finality"}[1m])) > 0
+        expr: sum without (code) (rate(slotfin_payments_refused_total{code=~"overloaded|no_finality"}[1m])) > 0 unless on (instance) slotfin_upstream_up
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -31,6 +31,9 @@ tests:
     input_series:
       - {series: 'slotfin_payments_refused_total{instance="a",code="overloaded"}', values: 0 1 2 2 2 3 4 4 4}
       - {series: 'slotfin_payments_refused_total{instance="a",code="no_finality"}', values: 0 0 0 1 2 2 2 3 4}
+      # A follower refuses every submission.
+      - {series: 'slotfin_payments_refused_total{instance="b",code="no_finality"}', values: 0+1x8}
+      - {series: 'slotfin_upstream_up{instance="b",upstream="http://a"}', values: 1+0x8}
     promql_expr_test:
       - expr: *firing
         eval_time: 4m

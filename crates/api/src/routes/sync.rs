@@ -73,10 +73,8 @@ fn check_enabled(state: &ApiState) -> ApiResult<()> {
     }
 }
 
-/// Counts `frame` toward the rate of `client`, like a request body of its size.
-fn build_response(state: &ApiState, client: IpAddr, frame: Vec<u8>) -> ApiResult<Response> {
-    state.limits.check_request_rate(client, frame.len())?;
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], frame).into_response())
+fn build_response(frame: Vec<u8>) -> Response {
+    ([(CONTENT_TYPE, "application/octet-stream")], frame).into_response()
 }
 
 /// The latest finality proof, for a follower.
@@ -109,7 +107,8 @@ pub(super) async fn get_finality(
         _ = timeout(wait_duration, source.wait_for_finality(after_round)) => {}
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
     }
-    build_response(&state, client, source.encode_report())
+    let frame = source.encode_report();
+    state.limits.check_request_rate(client, frame.len()).map(|()| build_response(frame))
 }
 
 /// Headers, a part of a block or of a state, a handover or the pending change, for a follower.
@@ -144,10 +143,14 @@ pub(super) async fn answer_sync_request(
         || backend.get_sets().get_latest().set.get_member(backend.get_node_index()).is_some();
     let mbit_s =
         state.config.max_history_mbit_s.or_else(|| is_member().then_some(MEMBER_HISTORY_MBIT_S));
-    if let Some(mbit_s) = mbit_s.filter(|_| !read.is_recent) {
+    // History does not count toward the client's rate: a follower's backfill would use it up, and
+    // its polls would be refused.
+    if read.is_recent {
+        state.limits.check_request_rate(client, frame.len())?;
+    } else if let Some(mbit_s) = mbit_s {
         queues.wait_for_send_time(frame.len(), mbit_s).await;
     }
-    build_response(&state, client, frame)
+    Ok(build_response(frame))
 }
 
 #[cfg(test)]

@@ -24,6 +24,8 @@ pub(super) struct Upstream {
     secret_url: String,
     http: reqwest::Client,
     open_requests: Semaphore,
+    /// For the answers to those requests.
+    answer_bytes: Semaphore,
 }
 
 /// The last cause, which has no URL.
@@ -33,13 +35,13 @@ fn describe_error(error: reqwest::Error) -> String {
     causes.last().unwrap_or(&error).to_string()
 }
 
-async fn fetch_frame(request: RequestBuilder) -> Result<Vec<u8>, String> {
+/// Fails once the unfinished responses that share `budget` have used its permits, one for each byte.
+async fn fetch_frame(request: RequestBuilder, budget: &Semaphore) -> Result<Vec<u8>, String> {
     let mut response = request.send().await.map_err(describe_error)?;
-    let mut frame = Vec::new();
+    let refuse = |_| format!("the open responses have more than {MAX_FRAME_BYTES} bytes");
+    let (mut frame, mut permits) = (Vec::new(), budget.try_acquire_many(0).map_err(refuse)?);
     while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
-        if frame.len() + chunk.len() > MAX_FRAME_BYTES {
-            return Err(format!("the response has more than {MAX_FRAME_BYTES} bytes"));
-        }
+        permits.merge(budget.try_acquire_many(chunk.len() as u32).map_err(refuse)?);
         frame.extend_from_slice(&chunk);
     }
     let status = response.status();
@@ -65,14 +67,19 @@ impl Upstream {
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL)
             .build()?;
-        Ok(Self { secret_url, http, open_requests: Semaphore::new(MAX_OPEN_REQUESTS) })
+        Ok(Self {
+            secret_url,
+            http,
+            open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
+            answer_bytes: Semaphore::new(MAX_FRAME_BYTES),
+        })
     }
 
     /// The frame of the upstream's report, once it has a proof after `round`, or after `wait`.
     pub async fn fetch_report(&self, round: Round, wait: Duration) -> Result<Vec<u8>, String> {
         let query = [("after_round", round.0), ("wait_ms", wait.as_millis() as u64)];
         let request = self.http.get(format!("{}/v1/finality", self.secret_url)).query(&query);
-        fetch_frame(request.timeout(wait + REQUEST_TIMEOUT)).await
+        fetch_frame(request.timeout(wait + REQUEST_TIMEOUT), &Semaphore::new(MAX_FRAME_BYTES)).await
     }
 
     /// The answer to `request`, which `packet` encodes. Every failure is a refusal.
@@ -80,7 +87,7 @@ impl Upstream {
         let exchange = async {
             let _permit = self.open_requests.try_acquire().map_err(|error| error.to_string())?;
             let post = self.http.post(format!("{}/v1/sync", self.secret_url)).body(packet.body);
-            let answer = request.decode_answer(&fetch_frame(post).await?);
+            let answer = request.decode_answer(&fetch_frame(post, &self.answer_bytes).await?);
             answer.ok_or_else(|| "the response does not answer the request".to_owned())
         };
         exchange.await.unwrap_or_else(|cause| {
