@@ -103,34 +103,44 @@ test(
   },
 );
 
-test("a follower serves a merchant, and passes a payer on to a node", TIMEOUT, async ({ signal }) => {
-  writeFileSync(join(directory, "checkpoint.json"), "[]");
-  writeFileSync(join(directory, "follower.toml"), `upstreams = ${JSON.stringify(urls.slice(2))}`);
-  const address = `127.0.0.1:${API_PORT + 8}`;
-  const follower = startProcess(BINARY, [
-    "follow",
-    "--log-filter=error",
-    `--config=${join(directory, "follower.toml")}`,
-    `--api-listen=${address}`,
-  ]);
-  const merchant = new Client([address], options);
-  const payee = new Wallet("31".repeat(32));
-  const { height } = await merchant.getBalance(payee.account);
-  const payer = new Client([address, ...urls], options);
-  const payment = { recipient: payee.account, amount: 9n };
-  const signed = await payer.signPayment(Wallet.deriveDevnet(90), payment);
-  const [settled, awaited] = await Promise.all([
-    payer.settlePayment(signed, signal),
-    merchant.waitForPayment(signed.id, signal),
-  ]);
-  assert.deepEqual([settled.status, awaited.status], ["finalized", "finalized"]);
-  for await (const block of merchant.followPayments(payee.account, { fromHeight: height, signal })) {
-    if (block.payments.some(({ id }) => id === signed.id)) break;
-  }
-  const receipt = await merchant.fetchReceipt(signed.id);
-  assert.equal((await verifyReceipt(receipt, join(directory, "genesis.json"), BINARY)).amount, "9");
-  await killProcess(follower);
-});
+test(
+  "a follower serves a merchant, and passes a payer on to a node",
+  TIMEOUT,
+  async ({ signal }) => {
+    writeFileSync(join(directory, "checkpoint.json"), "[]");
+    writeFileSync(join(directory, "follower.toml"), `upstreams = ${JSON.stringify(urls.slice(2))}`);
+    const address = `127.0.0.1:${API_PORT + 8}`;
+    const follower = startProcess(BINARY, [
+      "follow",
+      "--log-filter=error",
+      `--config=${join(directory, "follower.toml")}`,
+      `--api-listen=${address}`,
+    ]);
+    const merchant = new Client([address], options);
+    const payee = new Wallet("31".repeat(32));
+    const { height } = await merchant.getBalance(payee.account);
+    const payer = new Client([address, ...urls], options);
+    const payment = { recipient: payee.account, amount: 9n };
+    const signed = await payer.signPayment(Wallet.deriveDevnet(90), payment);
+    const [settled, awaited] = await Promise.all([
+      payer.settlePayment(signed, signal),
+      merchant.waitForPayment(signed.id, signal),
+    ]);
+    assert.deepEqual([settled.status, awaited.status], ["finalized", "finalized"]);
+    for await (const block of merchant.followPayments(payee.account, {
+      fromHeight: height,
+      signal,
+    })) {
+      if (block.payments.some(({ id }) => id === signed.id)) break;
+    }
+    const receipt = await merchant.fetchReceipt(signed.id);
+    assert.equal(
+      (await verifyReceipt(receipt, join(directory, "genesis.json"), BINARY)).amount,
+      "9",
+    );
+    await killProcess(follower);
+  },
+);
 
 test("a split has receipts for the whole and for each part", TIMEOUT, async ({ signal }) => {
   const [payer, reference] = [Wallet.deriveDevnet(70), "42".repeat(16)];

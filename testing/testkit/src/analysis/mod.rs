@@ -4,6 +4,7 @@ mod audit;
 mod changes;
 mod chart;
 mod clients;
+mod followers;
 mod html;
 mod latency;
 mod recovery;
@@ -59,6 +60,7 @@ pub struct RunReport {
     clients: latency::ClientMeasures,
     generator: clients::GeneratorReport,
     merchants: Option<clients::MerchantReport>,
+    followers: Vec<followers::FollowerReport>,
     failed_attempts: BTreeMap<String, u64>,
     slot_stages_ms: StageTimings,
     longest_job_ms: Option<u64>,
@@ -97,6 +99,14 @@ impl fmt::Display for RunReport {
                 change.handover_s,
                 change.slots_without_block,
                 change.max_finality_interval_ms
+            )?;
+        }
+        for (index, followers::FollowerReport { block_count, delay_ms }) in
+            self.followers.iter().enumerate()
+        {
+            writeln!(
+                formatter,
+                "follower {index} reported {block_count} blocks later than its nodes by {delay_ms}"
             )?;
         }
         self.summary.fmt(formatter)
@@ -205,6 +215,8 @@ fn build_report(
         balances: payments.balance_count,
         audit_entries,
     };
+    let (followers, follower_violations) =
+        followers::check_followers(run, blocks, &observations.follower_blocks);
     let violations = [
         verdict::check_completeness(history, &checked, &counts),
         check_agreement(&observations.blocks, statuses),
@@ -213,6 +225,7 @@ fn build_report(
         liveness.violations,
         inclusion.violations,
         audit_violations,
+        follower_violations,
     ]
     .concat();
     let report = RunReport {
@@ -237,6 +250,7 @@ fn build_report(
         clients: latency.clients,
         generator: clients::GeneratorReport::new(history, latency.clients.send_delay_ms),
         merchants,
+        followers,
         failed_attempts: run.failed_attempts.clone(),
         slot_stages_ms: slots.stages,
         longest_job_ms: observations.jobs.iter().map(|job| job.longest_job_ms).max(),

@@ -5,7 +5,7 @@ use std::{
     fs::File,
     net::Ipv4Addr,
     os::unix::process::CommandExt as _,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
@@ -159,19 +159,14 @@ impl<'a> Cluster<'a> {
 
     fn spawn_node(&self, index: usize) -> std::io::Result<Child> {
         let log_path = self.layout.resolve_path(Layout::get_log_file(index));
-        let log_file = File::options().create(true).append(true).open(log_path)?;
         let [executable, arguments @ ..] = self.get_command(index);
         let build = self.builds.get(&index).cloned().unwrap_or_default();
         let mut command = Command::new(build.executable.unwrap_or(executable));
         if let Some(version) = build.max_protocol_version {
             command.env("SLOTFIN_MAX_PROTOCOL_VERSION", version.to_string());
         }
-        command.args(arguments).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
-        // A terminal's SIGINT must reach only the launcher, which then stops the nodes.
-        command.process_group(0);
-        #[cfg(target_os = "linux")]
-        set_parent_death_signal(&mut command);
-        command.spawn()
+        command.args(arguments);
+        spawn_process(command, &log_path)
     }
 
     /// Moves each node to `get_state(index)`. A node that exited by itself starts again only
@@ -242,6 +237,17 @@ impl Drop for Cluster<'_> {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
+}
+
+/// Starts `command` with its output appended to the file at `log_path`.
+pub(super) fn spawn_process(mut command: Command, log_path: &Path) -> std::io::Result<Child> {
+    let log_file = File::options().create(true).append(true).open(log_path)?;
+    command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
+    // A terminal's SIGINT must reach only the launcher, which then stops the nodes.
+    command.process_group(0);
+    #[cfg(target_os = "linux")]
+    set_parent_death_signal(&mut command);
+    command.spawn()
 }
 
 /// Makes the kernel kill the child when the launcher dies, even by SIGKILL.

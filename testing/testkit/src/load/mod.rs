@@ -4,6 +4,7 @@ mod attempt;
 mod changes;
 mod diagnostics;
 mod drain;
+mod followers;
 mod jobs;
 mod merchants;
 mod nodes;
@@ -35,6 +36,7 @@ use crate::{
 };
 pub use attempt::{Attempt, AttemptResult};
 pub(crate) use diagnostics::{SlotsResponse, start_diagnostics};
+pub(crate) use followers::observe_followers;
 pub use jobs::{Unit, derive_role_key, list_job_accounts};
 pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT, Sampling, create_client};
 pub use sender::LoadShare;
@@ -56,8 +58,8 @@ const FOLLOWED_RANKS: [u64; 4] = [10, 20, 100, 1_000];
 /// The arguments of [`run_load`].
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
-    /// The traffic, and the network that the nodes were prepared from. Its faults and
-    /// changes are ignored.
+    /// The traffic, and the network that the nodes were prepared from. Its faults, changes
+    /// and followers are ignored.
     pub scenario: Scenario,
     /// The API of each node, in genesis order.
     pub node_urls: Vec<String>,
@@ -84,7 +86,7 @@ pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
         let nodes =
             NodeSet::start(&options.node_urls, node_count, Recorder::create(&records_directory)?)?;
         let LoadOptions { scenario, capacity_tps, start_time_ms, .. } = options;
-        let scenario = Scenario { changes: Vec::new(), ..scenario };
+        let scenario = Scenario { changes: Vec::new(), followers: Vec::new(), ..scenario };
         let run = prepare_run(&nodes, scenario, capacity_tps, start_time_ms).await?;
         record_run(nodes, run).await
     })?;

@@ -82,6 +82,8 @@ pub(crate) struct MerchantWait {
 pub(crate) enum Observation {
     /// A block from an event stream, or from the final read of a node's chain.
     Block(BlockSample),
+    /// A block from the event stream of a follower, whose index is its `node`.
+    FollowerBlock(BlockSample),
     /// The block of the next `payment_count` records of `chain-payments.bin`.
     ListedBlock {
         block: BlockSample,
@@ -162,6 +164,8 @@ pub struct RunDescription {
     pub(crate) format_version: u32,
     pub(crate) scenario: Scenario,
     pub(crate) overrides: Vec<String>,
+    #[serde(default)]
+    pub(crate) follower_urls: Vec<String>,
     pub(crate) capacity_tps: u32,
     pub(crate) chain_id: Hash,
     pub(crate) genesis_time_ms: UnixMs,

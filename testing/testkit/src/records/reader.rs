@@ -59,6 +59,7 @@ pub(crate) fn read_records<T: Record>(directory: &Path) -> anyhow::Result<Vec<T>
 #[derive(Debug, Default)]
 pub(crate) struct Observations {
     pub(crate) blocks: Vec<BlockSample>,
+    pub(crate) follower_blocks: Vec<BlockSample>,
     /// With the number of payments of each. They are in `blocks` too.
     pub(crate) listed_blocks: Vec<(BlockSample, usize)>,
     pub(crate) transactions: BTreeMap<slotfin_types::Height, Vec<ChainTransaction>>,
@@ -82,6 +83,7 @@ impl Observations {
             })?;
             match observation {
                 Observation::Block(block) => all.blocks.push(block),
+                Observation::FollowerBlock(block) => all.follower_blocks.push(block),
                 Observation::ListedBlock { block, payment_count } => {
                     all.blocks.push(block);
                     all.listed_blocks.push((block, payment_count));

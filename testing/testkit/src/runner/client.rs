@@ -12,7 +12,7 @@ use super::{
     host_interface::{HostGroup, HostResults, RESULTS_PATH, RunPlan, get_audit_path},
     injector::InjectionRecord,
     machine::{MAX_CLOCK_OFFSET_MS, Machine, retry_until},
-    validate_scenario,
+    validate_for_hosts,
 };
 use crate::{
     analysis::{RunReport, remove_reports},
@@ -37,7 +37,7 @@ pub fn run_client(
     generators: &[String],
 ) -> anyhow::Result<RunReport> {
     let RunOptions { scenario, output_directory, .. } = options;
-    validate_scenario(scenario)?;
+    validate_for_hosts(scenario)?;
     group.validate(scenario.get_total_node_count())?;
     if let Some(last_index) = generators.len().checked_sub(1) {
         get_generator_port(scenario, group, last_index)?;

@@ -17,7 +17,7 @@ use super::{
     client::{connect_to_nodes, find_common_plan},
     host_interface::{DESCRIPTION_PATH, HostGroup, RESULTS_PATH},
     machine::{Machine, retry_until},
-    validate_scenario,
+    validate_for_hosts,
 };
 use crate::{
     check::Check,
@@ -70,7 +70,7 @@ pub(super) fn get_generator_port(
 /// Sends `options.share` of the payments, and serves their records until the hosts stop.
 pub fn run_generator(options: &GeneratorOptions) -> anyhow::Result<()> {
     let &GeneratorOptions { ref scenario, ref group, share, capacity_tps, .. } = options;
-    validate_scenario(scenario)?;
+    validate_for_hosts(scenario)?;
     group.validate(scenario.get_total_node_count())?;
     let LoadShare { index, count } = share;
     ensure!(index < count, "--generator-index is {index}, expected less than {count}");

@@ -21,7 +21,7 @@ use super::{
         get_audit_path,
     },
     injector::{Injector, TargetSource},
-    remove_data_directories, validate_scenario,
+    remove_data_directories, validate_for_hosts,
 };
 use crate::{
     cluster::{ChainSettings, Cluster, Layout, Override, open_genesis},
@@ -65,7 +65,7 @@ pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
     let &HostOptions { ref scenario, ref group, ref overrides, host_index, listen_ip, .. } =
         options;
     let (node_count, host_count) = (scenario.get_total_node_count(), group.hosts.len());
-    validate_scenario(scenario)?;
+    validate_for_hosts(scenario)?;
     group.validate(node_count)?;
     ensure!(
         host_index < host_count,

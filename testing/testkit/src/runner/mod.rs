@@ -22,9 +22,9 @@ use anyhow::{Context as _, anyhow};
 
 use crate::{
     analysis::{AuditLogs, CheckOptions, RunReport, check_run, remove_reports},
-    cluster::{ChainSettings, Cluster, Layout, Override, open_genesis},
+    cluster::{ChainSettings, Cluster, FollowerProcesses, Layout, Override, open_genesis},
     files::remove_directory,
-    load::{NodeSet, prepare_run, record_run},
+    load::{NodeSet, observe_followers, prepare_run, record_run},
     records::{RECORDS_DIRECTORY, Recorder, RunDescription},
     runtime::run_until_signal,
     scenario::Scenario,
@@ -75,7 +75,8 @@ pub fn run_scenario(options: &RunOptions) -> anyhow::Result<RunReport> {
             NodeSet::start(&urls, scenario.network.nodes, Recorder::create(&records_directory)?)?;
         let injector =
             Injector::start(cluster, scenario, &spec, TargetSource::Observed(nodes.clone()))?;
-        execute_run(&injector, &nodes, options).await
+        let mut followers = FollowerProcesses::start(&layout, &scenario.followers, &urls)?;
+        execute_run(&injector, &nodes, &mut followers, options).await
     })?;
     let report = check_records(run, output_directory)?;
     if report.summary.passed && !options.keeps_data {
@@ -87,6 +88,15 @@ pub fn run_scenario(options: &RunOptions) -> anyhow::Result<RunReport> {
 fn remove_data_directories(layout: &Layout) -> anyhow::Result<()> {
     eprintln!("removing the nodes' data directories; --keep-data keeps them");
     remove_directory(&layout.resolve_path(Layout::DATA_DIRECTORY))
+}
+
+/// [`validate_scenario`] for a run on separate machines.
+fn validate_for_hosts(scenario: &Scenario) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        scenario.followers.is_empty(),
+        "a [[follower]] runs only on one machine, without --hosts"
+    );
+    validate_scenario(scenario)
 }
 
 fn validate_scenario(scenario: &Scenario) -> anyhow::Result<()> {
@@ -138,11 +148,17 @@ fn create_layout(parent_directory: &Path) -> anyhow::Result<Layout> {
 async fn execute_run(
     injector: &Injector<'_>,
     nodes: &Arc<NodeSet>,
+    followers: &mut FollowerProcesses,
     options: &RunOptions,
 ) -> anyhow::Result<RunDescription> {
     let scenario = &options.scenario;
+    let preparation = async {
+        observe_followers(nodes, followers).await?;
+        let run = prepare_run(nodes, scenario.clone(), options.capacity_tps, None).await?;
+        anyhow::Ok(RunDescription { follower_urls: followers.urls.clone(), ..run })
+    };
     let run = tokio::select! {
-        run = prepare_run(nodes, scenario.clone(), options.capacity_tps, None) => run?,
+        run = preparation => run?,
         message = injector.wait_for_exit() => return Err(anyhow!(message)),
     };
     let (faults, changes) =
@@ -156,6 +172,7 @@ async fn execute_run(
         result = work => result?,
     };
     exit_messages.extend(injector.take_exit_messages());
+    exit_messages.extend(followers.list_exit_messages());
     let overrides = options.overrides.iter().map(Override::to_string).collect();
     Ok(add_injection_record(RunDescription { overrides, exit_messages, ..run }, record))
 }

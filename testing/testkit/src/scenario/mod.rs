@@ -3,6 +3,7 @@
 mod build;
 mod change;
 mod fault;
+mod follower;
 mod target;
 
 use std::{fmt::Display, ops::RangeInclusive, path::Path};
@@ -14,6 +15,7 @@ use crate::fleet::Distribution;
 pub use build::Build;
 pub use change::{PlannedChange, ScenarioChange};
 pub use fault::{Fault, FaultKind, Impairment, SecondDisk};
+pub use follower::FollowerSettings;
 pub use target::{Duty, Selection, Target};
 
 /// The largest time or duration in a scenario: one week.
@@ -56,6 +58,9 @@ pub struct Scenario {
     /// The programs of `switch_build` faults. All nodes start as the first.
     #[serde(default, rename = "build", skip_serializing_if = "Vec::is_empty")]
     pub builds: Vec<Build>,
+    /// The followers of a run on one machine. The simulator ignores them.
+    #[serde(default, rename = "follower", skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<FollowerSettings>,
 }
 
 /// The `[network]` table. Its default is the customer's size.
@@ -293,6 +298,7 @@ impl Scenario {
         self.traffic.validate()?;
         self.validate_builds()?;
         self.plan_changes()?;
+        self.validate_followers()?;
         let mut previous_s = 0.0;
         for (index, step) in self.load_steps.iter().enumerate() {
             check_range(&format!("load[{index}].at_s"), step.at_s, previous_s..=MAX_DURATION_S)?;
