@@ -50,6 +50,8 @@ pub enum ChainInput {
     BatchesArrived,
     /// An unverified handover proof that the transport received outside a session.
     Handover(Arc<Handover>),
+    /// The block of a proof that a follower is still verifying, from that upstream.
+    Prefetch(NodeIndex, slotfin_types::BlockHeader),
     /// A proof from the upstream of a follower.
     Finality(NodeIndex, Box<crate::VerifiedFinality>),
     /// Asks each reachable member which members it reaches.

@@ -1,6 +1,6 @@
 //! Takes a follower's finality proofs, which no replica passes on.
 
-use slotfin_types::{CertifiedCheckpoint, ChainCommand, NodeIndex};
+use slotfin_types::{BlockHeader, CertifiedCheckpoint, ChainCommand, NodeIndex};
 
 use super::Chain;
 use crate::{
@@ -9,6 +9,22 @@ use crate::{
 };
 
 impl Chain {
+    /// Downloads, executes and stages a child of a held block like a proposal. It stays invisible
+    /// unless its proof follows.
+    pub(super) fn prefetch_block(&mut self, upstream: NodeIndex, header: BlockHeader) {
+        let (context, tree, root) = (&self.context, self.importer.tree(), header.compute_root());
+        if !tree.contains(&header.parent_root) {
+            return;
+        }
+        // With one holder, no other upstream would be asked before a timeout.
+        let others = context.peers.iter_reachable().filter(|other| *other != upstream);
+        let holders = [upstream].into_iter().chain(others).collect();
+        self.fetches.request_block(context.now, tree, root, holders, false);
+        if let Err(reason) = self.fetches.request_proposed_block(context, tree, root, header) {
+            self.reject_block(root, &reason);
+        }
+    }
+
     pub(super) fn add_upstream_finality(
         &mut self,
         upstream: NodeIndex,

@@ -59,13 +59,6 @@ pub struct VerifiedFinality {
     pub(crate) is_conflicting: bool,
 }
 
-impl VerifiedFinality {
-    /// The finalized block.
-    pub fn get_header(&self) -> BlockHeader {
-        self.header
-    }
-}
-
 impl FinalityReport {
     pub(super) fn into_packet(self) -> Packet {
         let proof_bytes =
@@ -92,6 +85,11 @@ impl FinalityReport {
     pub fn get_checkpoint(&self) -> Checkpoint {
         let create_genesis = || Checkpoint { round: Round(0), root: self.header.compute_root() };
         self.finality.as_ref().map_or_else(create_genesis, |finality| finality.checkpoint)
+    }
+
+    /// The block that the upstream claims to have finalized.
+    pub fn get_header(&self) -> BlockHeader {
+        self.header
     }
 
     /// The upstream's announcement of its epoch and pending change, from which the chain fetches them.

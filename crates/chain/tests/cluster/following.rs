@@ -100,6 +100,7 @@ impl Follower {
         let is_signed =
             |proof: &Certificate| *proof == *create_proof(&self.spec, report.get_checkpoint());
         if let Some(verified) = report.verify_finality(&process.view, is_signed)? {
+            self.pass_input(ChainInput::Prefetch(to_node_index(index), report.get_header()));
             self.pass_input(ChainInput::Finality(to_node_index(index), Box::new(verified)));
         }
         self.pass_input(ChainInput::Packet(to_node_index(index), report.create_announcement()));
@@ -175,6 +176,24 @@ fn each_block_takes_one_request_and_no_timer_also_through_two_followers() {
 }
 
 #[test]
+fn a_prefetched_block_is_invisible_until_its_proof_which_then_needs_no_request() {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.nodes[1].partition = 1;
+    let mut follower = Follower::from_indexes(&cluster, &[0, 1]);
+    for index in [0, 1] {
+        cluster.finalize_slot(index, 20);
+        follower.now = cluster.now;
+        let header = cluster.nodes[index].get_view().get_tip();
+        follower.pass_input(ChainInput::Prefetch(to_node_index(index), header));
+        let status = follower.node.get_view().find_payment(&list_ids(&cluster.nodes[index], 1)[0]);
+        assert_eq!((follower.get_height(), status), (Height(0), Ok(PaymentStatus::Undecided)));
+    }
+    follower.handle_report(0, &follower.fetch_report(0)).unwrap();
+    assert_eq!(follower.request_count, 2);
+    follower.assert_same_history(&cluster.nodes[0]);
+}
+
+#[test]
 fn followers_sync_across_a_handover_by_blocks_or_by_a_state_and_after_a_restart() {
     for create_node in [Node::default, create_state_syncing_node] {
         let mut cluster = Cluster::new(1, 1);
@@ -219,8 +238,8 @@ fn no_altered_report_is_verified() {
     let verify_frame = |frame: &[u8]| {
         let report = FinalityReport::decode(frame, cluster.spec.chain_id).ok()?;
         let is_signed = |proof: &Certificate| *proof == *create_proof(&cluster.spec, checkpoint);
-        let verified = report.verify_finality(follower.node.get_view(), is_signed).ok()??;
-        Some((report.get_checkpoint(), verified.get_header()))
+        report.verify_finality(follower.node.get_view(), is_signed).ok()??;
+        Some((report.get_checkpoint(), report.get_header()))
     };
     let expected = Some((checkpoint, cluster.nodes[0].get_view().get_tip()));
     assert_eq!(verify_frame(&frame), expected);

@@ -32,6 +32,8 @@ pub(super) struct Follower {
     pub prover: Arc<dyn Prover>,
     pub status: Arc<FollowerStatus>,
     pub upstreams: Vec<Upstream>,
+    /// Verifies the pieces of a proof.
+    pub verifiers: rayon::ThreadPool,
     pub verification_turn: tokio::sync::Mutex<()>,
     pub runtime: Handle,
     /// The chain limits its open requests and jobs, and the polls have a least interval.

@@ -42,6 +42,9 @@ use crate::{
     threads::ThreadCounts,
 };
 
+/// A proof of a small network has about one piece for each node.
+const MAX_VERIFIER_COUNT: u32 = 16;
+
 /// The keys of the chain's pool, which stays empty.
 struct NoBatchKeys;
 
@@ -58,7 +61,8 @@ impl BatchKeys for NoBatchKeys {
 /// Runs a follower until SIGTERM or SIGINT. The process must then exit, because its threads never end.
 pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     let signals = StartupSignals::install_handlers()?;
-    let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
+    let thread_counts = ThreadCounts::from_available_cores();
+    let runtime = thread_counts.start_shared_pools()?;
     let hangup = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let urls = config.normalize_upstreams()?;
     let upstreams = urls.iter().cloned().map(Upstream::new).collect::<Result<Vec<_>, _>>()?;
@@ -101,7 +105,7 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     let role = Role::Follower(status.clone());
     let api_server = backend::start_api(context.clone(), role, listeners, loaded.clone())?;
     let keys = load_validator_keys(&sets.get_latest(), &directory)?;
-    let setup = chain_driver::build_chain_setup(
+    let mut setup = chain_driver::build_chain_setup(
         &config.chain,
         &directory,
         Arc::new(EpochKeys::new(sets, keys)),
@@ -109,6 +113,8 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
         Arc::new(NoBatchKeys),
         budget.pool_bytes,
     );
+    // A block counts only with its finality proof, which covers its signatures as it does in a sync.
+    setup.verify_payments = Arc::new(|payments| vec![true; payments.len()]);
     let (seed, prover) = (setup.seed, setup.prover.clone());
     let OpenedChain { chain, executor, view, pool, .. } = restore_chain(setup, || {
         chain_driver::load_genesis_state(&config.accounts_file, &spec, seed)
@@ -132,6 +138,10 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
         prover,
         status,
         upstreams,
+        verifiers: rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_counts.count_verifiers(MAX_VERIFIER_COUNT))
+            .thread_name(|_| "verifier".into())
+            .build()?,
         verification_turn: Default::default(),
         runtime: runtime.handle().clone(),
         inputs,

@@ -66,9 +66,9 @@ impl Follower {
             true => None,
             false => Some(self.verification_turn.lock().await),
         };
-        let follower = self.clone();
+        let (follower, has_forged) = (self.clone(), state.has_forged);
         let is_usable = self.status.is_verified(checkpoint)
-            || (spawn_blocking(move || follower.verify_report(index, &report)).await)
+            || (spawn_blocking(move || follower.verify_report(index, &report, has_forged)).await)
                 .unwrap_or_else(|error| crate::exit_with_error(error.into()))
                 .inspect_err(|_| state.has_forged = true)?;
         if is_usable {
@@ -79,19 +79,32 @@ impl Follower {
     }
 
     /// Returns false if `report` is needed again after a handover.
-    fn verify_report(&self, index: usize, report: &FinalityReport) -> Result<bool, ReportError> {
-        if report.read_relevance(&self.view) == Relevance::LaterEpoch {
+    fn verify_report(
+        &self,
+        index: usize,
+        report: &FinalityReport,
+        has_forged: bool,
+    ) -> Result<bool, ReportError> {
+        let (upstream, header) = (to_node_index(index), report.get_header());
+        let relevance = report.read_relevance(&self.view);
+        if relevance == Relevance::LaterEpoch {
             return Ok(false);
         }
         let verify_signatures = |certificate: &Certificate| {
-            certificate.pieces.par_iter().all(|piece| {
-                let verified = self.prover.verify_partial(piece.clone());
-                verified.is_some_and(|verified| verified.signers == piece.signers)
+            // The block arrives during the verification. An upstream can abuse that only once.
+            if relevance == Relevance::New && !has_forged {
+                self.pass_input(ChainInput::Prefetch(upstream, header));
+            }
+            self.verifiers.install(|| {
+                certificate.pieces.par_iter().with_max_len(1).all(|piece| {
+                    let verified = self.prover.verify_partial(piece.clone());
+                    verified.is_some_and(|verified| verified.signers == piece.signers)
+                })
             })
         };
         if let Some(verified) = report.verify_finality(&self.view, verify_signatures)? {
-            self.status.record_verification(report.get_checkpoint(), verified.get_header());
-            self.pass_input(ChainInput::Finality(to_node_index(index), Box::new(verified)));
+            self.status.record_verification(report.get_checkpoint(), header);
+            self.pass_input(ChainInput::Finality(upstream, Box::new(verified)));
         }
         Ok(true)
     }
