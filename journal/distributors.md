@@ -21,7 +21,16 @@ for at most 256 peers and 4,096 positions each. Networks of up to 64 members are
 |---|--:|--:|--:|--:|
 | A random peer first | 1,044 | 1,574 | 2,963 | 3,919 |
 | Distributors | 273 | 740 | 2,154 | 3,127 |
+| And no relay trees through [silent hosts](#relay-trees-after-a-cut) | 242 | 356 | 1,754 | 2,706 |
 
-Healthy slots are within 5 ms of before. A node whose two distributors are faulty or dead waits 600 ms.
+Distributors alone lower that run's p99 from 10.1 to 7.5 s. Healthy slots are within 5 ms of before. A node whose two distributors are faulty or dead waits 600 ms.
 
-**Test.** `a_large_network_fetches_a_proposal_s_batches_without_a_timeout_and_mostly_from_distributors`.
+## Relay trees after a cut
+
+The block was then valid by 304 ms, and the vote still took until 740. We expected a tail of the digests. The trace showed that 105 of 180 voters had passed over the block, because its honest proposer
+lacked batches that they held, and the pre-vote needed a second step.
+
+Accepting such a block would have delayed those payments by a slot. The cause was earlier: the replica knew the [silent hosts](digests.md#silent-hosts) 1.7 s after the cut, but the pool built its relay trees from the
+reachable peers, and the median node's probes took 3.3 s to time out. The pool now leaves out the silent hosts too. The slot of the cut is final 42 ms later.
+
+**Tests.** `a_large_network_fetches_a_proposal_s_batches_without_a_timeout_and_mostly_from_distributors`, `many_silent_hosts_lose_their_duties_after_the_vote_until_they_are_heard`.

@@ -9,7 +9,7 @@ pub(crate) mod proposal_routes;
 use std::sync::Arc;
 
 use slotfin_consensus::{PreVoteList, Report};
-use slotfin_types::{NodeIndex, Outgoing, Packet, Round, SignedProposal, Slot, Topic};
+use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Round, SignedProposal, Slot, Topic};
 use ssz::{Decode as _, DecodeError};
 
 use self::digests::Digests;
@@ -38,6 +38,7 @@ pub(crate) enum Urgency {
 pub(crate) struct ControlPlane {
     pub digests: Digests,
     announced_status: Status,
+    announced_pool_peers: Bitfield,
     /// Awaited messages are redundant before this slot.
     redundancy_end_slot: Slot,
 }
@@ -46,7 +47,12 @@ pub(crate) struct ControlPlane {
 impl ControlPlane {
     pub fn new(keys: Arc<dyn ReportKeys>) -> Self {
         let digests = Digests::new(keys);
-        Self { digests, announced_status: Status::default(), redundancy_end_slot: Slot(0) }
+        Self {
+            digests,
+            announced_status: Status::default(),
+            announced_pool_peers: Bitfield::default(),
+            redundancy_end_slot: Slot(0),
+        }
     }
 
     pub fn announced_status(&self) -> Status {
@@ -57,6 +63,16 @@ impl ControlPlane {
     pub fn enter_epoch(&mut self) {
         self.announced_status = Status::default();
         self.digests.enter_epoch();
+    }
+
+    /// Tells the pool its peers, if they changed. Suspects are left out, because a dead node in a relay
+    /// tree loses the batches of its subtree.
+    pub fn announce_pool_peers(&mut self, context: &mut Context, detector: &FailureDetector) {
+        let peers = detector.reachable_peers().difference(&detector.list_suspects());
+        if peers != self.announced_pool_peers {
+            self.announced_pool_peers = peers.clone();
+            context.push_output(ReplicaOutput::SetPoolPeers(peers));
+        }
     }
 
     /// Announces `status` if it changed. A new finalized round alone goes to a few peers, which is

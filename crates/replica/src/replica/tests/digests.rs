@@ -229,6 +229,11 @@ fn many_silent_hosts_lose_their_duties_after_the_vote_until_they_are_heard() {
             harness.pass_message(signers[0], ControlMessage::Digest(digest));
             harness.run_until(harness.replica.context.now() + 120);
             assert_eq!(harness.replica.detector.live_nodes().len(), expected_count);
+            let pool_peer_count = harness.outputs.iter().rev().find_map(|output| match output {
+                crate::ReplicaOutput::SetPoolPeers(peers) => Some(peers.len()),
+                _ => None,
+            });
+            assert_eq!(pool_peer_count.unwrap_or(NODE_COUNT - 1), expected_count - 1);
             harness.peer_status = status;
         }
     }
