@@ -19,7 +19,7 @@ use slotfin_types::{
 };
 
 use super::{
-    data_options::{DataOptions, load_sets},
+    data_options::ChainOptions,
     output::Output,
     trust_options::TrustOptions,
     verify_data::{create_progress_printer, create_proof_verifier, is_valid_proof},
@@ -36,7 +36,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Append the new finalized blocks of a running or stopped node, or of a backup
+    /// Append the new finalized blocks of a running or stopped node or follower, or of a backup
     Export(ExportArgs),
     /// Check every block, finality proof and handover of an archive
     Verify(VerifyArgs),
@@ -50,7 +50,7 @@ struct ExportArgs {
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u32).range(1..))]
     from_height: Option<u32>,
     #[command(flatten)]
-    data: DataOptions,
+    data: ChainOptions,
 }
 
 #[derive(clap::Args)]
@@ -74,19 +74,18 @@ fn open_file(path: &Path) -> anyhow::Result<Box<dyn DiskFile>> {
 }
 
 fn export_blocks(args: ExportArgs, output: Output) -> anyhow::Result<ExitCode> {
-    let (config, spec) = args.data.load_config()?;
-    check_accounts_file(&config.accounts_file, &spec)?;
-    let sets = load_sets(&config, &spec, &config.data_dir)?;
-    let is_proof_valid = create_proof_verifier(sets.clone(), &config.data_dir)?;
+    let (files, spec, sets) = args.data.load_chain()?;
+    check_accounts_file(&files.accounts_file, &spec)?;
+    let is_proof_valid = create_proof_verifier(sets.clone(), &files.data_dir)?;
     let select_proof = |proof: CertifiedCheckpoint| match is_proof_valid(&proof) {
         true => Ok(select_servable_proof(&sets, proof)),
         false => Err("has an invalid finality proof".into()),
     };
     let setup = ExportSetup {
-        source: Arc::new(RealDisk::new(&config.data_dir)),
+        source: Arc::new(RealDisk::new(&files.data_dir)),
         destination: Arc::new(RealDisk::new(&args.directory)),
         sets: sets.clone(),
-        genesis_files: [&*open_file(&config.genesis_file)?, &*open_file(&config.accounts_file)?],
+        genesis_files: [&*open_file(&files.genesis_file)?, &*open_file(&files.accounts_file)?],
         first_height: args.from_height.map(|height| Height(height.into())),
         select_proof: &select_proof,
     };

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
-use slotfin_node::{NodeConfig, read_checkpoint, read_genesis};
+use slotfin_node::{ChainFiles, NodeConfig, read_checkpoint, read_genesis};
 use slotfin_storage::{DataDirectory, EpochStore, RealDisk};
 use slotfin_types::{ChainSpec, Epoch, NodeIndex, ValidatorSets};
 
@@ -44,14 +44,53 @@ impl DataOptions {
     }
 }
 
+/// The options of a command that needs no keys, and so also works for a follower.
+#[derive(clap::Args)]
+pub struct ChainOptions {
+    /// The TOML configuration file of a node or a follower
+    #[arg(long, env = "SLOTFIN_CONFIG", value_name = "FILE", required_unless_present = "data_dir")]
+    config: Option<PathBuf>,
+    /// Overrides genesis_file [default: genesis.json]
+    #[arg(long, env = "SLOTFIN_GENESIS_FILE", value_name = "FILE")]
+    genesis_file: Option<PathBuf>,
+    /// Overrides accounts_file [default: accounts.bin]
+    #[arg(long, env = "SLOTFIN_ACCOUNTS_FILE", value_name = "FILE")]
+    accounts_file: Option<PathBuf>,
+    /// Overrides data_dir
+    #[arg(long, env = "SLOTFIN_DATA_DIR", value_name = "DIRECTORY")]
+    data_dir: Option<PathBuf>,
+}
+
+impl ChainOptions {
+    /// The paths, genesis, and the validator sets as [`load_sets`] gives them.
+    pub fn load_chain(self) -> anyhow::Result<(ChainFiles, ChainSpec, ValidatorSets)> {
+        let mut files =
+            self.config.as_deref().map_or(Ok(Default::default()), ChainFiles::read_file)?;
+        files.genesis_file = self.genesis_file.unwrap_or(files.genesis_file);
+        files.accounts_file = self.accounts_file.unwrap_or(files.accounts_file);
+        files.data_dir = self.data_dir.unwrap_or(files.data_dir);
+        let spec = read_genesis(&files.genesis_file)?;
+        let sets = load_trusted_sets(files.checkpoint_file.as_deref(), &spec, &files.data_dir)?;
+        Ok((files, spec, sets))
+    }
+}
+
 /// The validator sets that genesis, `checkpoint_file` and the handovers in `data_directory` give.
 pub fn load_sets(
     config: &NodeConfig,
     spec: &ChainSpec,
     data_directory: &Path,
 ) -> anyhow::Result<ValidatorSets> {
+    load_trusted_sets(config.checkpoint_file.as_deref(), spec, data_directory)
+}
+
+fn load_trusted_sets(
+    checkpoint_file: Option<&Path>,
+    spec: &ChainSpec,
+    data_directory: &Path,
+) -> anyhow::Result<ValidatorSets> {
     let spec = Arc::new(spec.clone());
-    let sets = match &config.checkpoint_file {
+    let sets = match checkpoint_file {
         Some(path) => read_checkpoint(spec, path)
             .with_context(|| format!("cannot load checkpoint_file {}", path.display()))?,
         None => spec.into(),

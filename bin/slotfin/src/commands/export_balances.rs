@@ -11,9 +11,7 @@ use slotfin_storage::{ChainReader, DataDirectory, RealDisk};
 use slotfin_types::{AccountKey, SignerSet, directories::create_directories};
 
 use super::{
-    data_options::{DataOptions, load_sets},
-    output::Output,
-    output_file::write_output_file,
+    data_options::ChainOptions, output::Output, output_file::write_output_file,
     verify_data::create_proof_verifier,
 };
 
@@ -24,7 +22,7 @@ pub struct Args {
     #[arg(long = "out", value_name = "DIRECTORY", default_value = ".")]
     output_directory: PathBuf,
     #[command(flatten)]
-    data: DataOptions,
+    data: ChainOptions,
     #[command(flatten)]
     output: Output,
 }
@@ -80,12 +78,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn export_balances(Args { output_directory, data, output }: Args) -> anyhow::Result<ExitCode> {
-    let (config, spec) = data.load_config()?;
-    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
-    let (sets, reader) =
-        (load_sets(&config, &spec, &config.data_dir)?, ChainReader::open_read_only(&directory)?);
+    let (files, spec, sets) = data.load_chain()?;
+    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&files.data_dir)), &spec)?;
+    let reader = ChainReader::open_read_only(&directory)?;
     let (tip, is_proof_valid) =
-        (reader.get_tip(), create_proof_verifier(sets.clone(), &config.data_dir)?);
+        (reader.get_tip(), create_proof_verifier(sets.clone(), &files.data_dir)?);
     let (height, root) = (tip.height, tip.compute_root());
     ensure!(
         tip == spec.genesis_header
@@ -95,7 +92,7 @@ fn export_balances(Args { output_directory, data, output }: Args) -> anyhow::Res
         "the finalized block at height {height} has no valid finality proof; run `slotfin verify-data`"
     );
     let seed = rand::random();
-    let load_genesis = || load_genesis_state(&config.accounts_file, &spec, seed);
+    let load_genesis = || load_genesis_state(&files.accounts_file, &spec, seed);
     let ledger = rebuild_final_state(&sets, &directory, &reader, seed, load_genesis)
         .map_err(anyhow::Error::msg)
         .with_context(|| format!("cannot verify the state at height {height}"))?;

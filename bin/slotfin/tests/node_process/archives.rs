@@ -135,6 +135,13 @@ fn unreachable_foreign_and_truncated_archives_give_errors_that_name_the_cause() 
         (network, ids)
     });
     let (directory, id) = (&network.get_path(""), ids[0][0]);
+    network.write_file("follower.toml", "upstreams = ['127.0.0.1:1']\ndata_dir = 'data-0'");
+    for source in ["--config follower.toml", "--data-dir data-0"] {
+        assert_eq!(
+            run_json_command(directory, &format!("archive export archive {source}"))["height"],
+            6
+        );
+    }
     let (_server, url) = start_file_server(directory.clone());
     let assert_errors = |location: &str, fetch_text: &str, verify_text: &str| {
         let fetch_command = format!("receipt fetch {id} --archive {location}");
