@@ -163,13 +163,18 @@ fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
     ]
 }
 
-fn collect_peer_samples(peer: &PeerReport) -> [Sample; 5] {
+fn collect_peer_samples(peer: &PeerReport) -> [Sample; 6] {
     let round_trip = to_seconds(peer.round_trip_ms);
     let offset = peer.clock_offset_ms as f64 / 1e3;
     let finalized_slot = peer.finalized_round.to_slot();
     [
         Sample::new("slotfin_peer_reachable", "1 if it answers probes", peer.is_reachable.into()),
         Sample::new("slotfin_peer_live", "1 if it does its duties", peer.is_live.into()),
+        Sample::new(
+            "slotfin_peer_missed_votes_total",
+            "Slots without its pre-vote",
+            peer.missed_vote_count,
+        ),
         Sample::new("slotfin_peer_finalized_slot", "Claimed finalized slot", finalized_slot.0),
         Sample::from_float("slotfin_peer_round_trip_seconds", "Smoothed round trip", round_trip),
         Sample::from_float("slotfin_peer_clock_offset_seconds", "Peer minus local clock", offset),

@@ -117,6 +117,8 @@ pub struct PeerReport {
     pub is_reachable: bool,
     /// It is also able to do its duties, and has not misbehaved recently.
     pub is_live: bool,
+    /// The slots since this node's start in which a quorum's pre-votes arrived, but not the peer's.
+    pub missed_vote_count: u64,
     /// The smoothed round-trip time.
     pub round_trip_ms: u64,
     /// Its clock minus the local clock.

@@ -1,8 +1,8 @@
-//! The timings of recent slots, for operators. No protocol decision reads them.
+//! The timings of recent slots and the peers' missed votes, for operators. No protocol decision reads them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use slotfin_types::{BlockHeader, Slot, SlotClock, UnixMs};
+use slotfin_types::{BlockHeader, NodeIndex, Slot, SlotClock, UnixMs};
 
 use crate::SlotRecord;
 
@@ -12,11 +12,12 @@ pub(crate) struct SlotLog {
     clock: SlotClock,
     /// In order of creation.
     records: VecDeque<SlotRecord>,
+    missed_vote_counts: BTreeMap<NodeIndex, u64>,
 }
 
 impl SlotLog {
     pub fn new(clock: SlotClock) -> Self {
-        Self { clock, records: VecDeque::new() }
+        Self { clock, records: VecDeque::new(), missed_vote_counts: BTreeMap::new() }
     }
 
     pub fn get_record(&mut self, slot: Slot) -> &mut SlotRecord {
@@ -50,6 +51,14 @@ impl SlotLog {
                 (Some(header.proposer), Some(rank), header.payment_count);
             self.record_time(header.slot, now, |record| &mut record.validated_ms);
         }
+    }
+
+    pub fn record_missed_vote(&mut self, node: NodeIndex) {
+        *self.missed_vote_counts.entry(node).or_default() += 1;
+    }
+
+    pub fn count_missed_votes(&self, node: NodeIndex) -> u64 {
+        self.missed_vote_counts.get(&node).copied().unwrap_or(0)
     }
 
     pub fn list_records(&self) -> Vec<SlotRecord> {

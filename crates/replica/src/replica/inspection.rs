@@ -66,7 +66,7 @@ impl Replica {
 
     /// What this node knows of each peer.
     pub fn get_peer_reports(&self) -> Vec<PeerReport> {
-        self.detector.list_reports(&self.context)
+        self.detector.list_reports(&self.context, &self.slot_log)
     }
 
     /// The equivocations seen since the start. The list only grows.
