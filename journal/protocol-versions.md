@@ -53,9 +53,11 @@ All runs were on one busy machine, so the latencies are indications only.
 
 The earlier build in these runs is the same program with `max_protocol_version = 5`, because no two commits with ALPN existed yet.
 
+**Between two real commits,** 23796ab (limited to version 5) and 3c34ffd, which adds [address records](address-records.md): 4 processes on 4 cores, 256 validators, 2 million wallets and 3,000 tx/s, in one run. Two nodes were upgraded and rolled back, all were upgraded, and version 6 was activated. The lag was 1, all 450,000 payments were finalized with a p99 of 6.95 s, and every slot had a block. Sessions ended only with the kills.
+
 ## Not covered
 
-- No optional message exists yet, and relays cannot filter one, so it must be sent directly.
+- Relays cannot filter an optional message, so it must be sent directly.
 - A claim of support is unverified. A member that claims it falsely counts against the usual third.
 - Live members with over a sixth of stake can defer an activation for ever. A change can remove them first.
 - Verifiers of 353a9c9 refuse every receipt after an activation, because its handover names `protocol_version`.

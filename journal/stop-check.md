@@ -49,6 +49,11 @@ looks for finality 12 to 36 s later. Of 200 seeds, 98 stops were allowed, and th
 102 refused ones. The other (seed 192) was not traced. The likely cause is that a node signs while it reaches a quorum, even if some
 of that quorum sign nothing. The rule stays as it is, because it errs only toward a refusal. CI runs 24 seeds.
 
+**Missed votes.** An operator also needs to know who fails at times. Certificates cannot tell: a node stops verifying at a quorum,
+so up to a third of honest signers are absent from each. `slotfin_peer_missed_votes_total` counts missing pre-votes instead, in slots in which
+a quorum's arrived. In the simulator it counted only a cut-off node and one with a wrong clock, with 7 nodes and with the digests of 132.
+A node that pre-votes and then withholds its vote is not counted.
+
 **Limits.** The check is no lock, and a faulty peer can claim sessions that it lacks. An acceptance describes one instant.
 
 **Tests.** `session_graph::tests`, `stop_check_tests` in the simulator, `recovery::acceptances_on_separate_copies_are_submitted_only_by_a_connected_quorum`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
