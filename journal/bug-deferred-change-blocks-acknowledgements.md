@@ -30,5 +30,5 @@ holders. In the third row above, the other nodes reach the joining ones and prom
 **Limits.** A promise is not saved, and a block that is passed over still gets votes if no other arrives. A payment is then left to its holders, which do not report `may_stop` before they have handed it over.
 It can expire only if they are also stopped early, as can any payment that was acknowledged just before its entry node learned of the change.
 
-**Tests.** `a_deferred_change_allows_acknowledgements_once_a_quorum_has_outlived_earlier_terminal_blocks`, `a_payment_that_is_acknowledged_during_a_deferral_precedes_the_terminal_block`.
+**Tests.** `payments_are_acknowledged_while_an_accepted_change_waits_for_its_nodes` in the simulator, `a_deferred_change_allows_acknowledgements_once_a_quorum_has_outlived_earlier_terminal_blocks`, `a_payment_that_is_acknowledged_during_a_deferral_precedes_the_terminal_block`.
 `a_payment_that_is_acknowledged_during_a_deferred_change_survives_the_removed_nodes` fails with the first attempt.

@@ -29,4 +29,15 @@
 
 So no rule of the pool suffices, but a program could: [usage in the ledger](bug-allowance-granted-again.md), with excess creations declined. That needs a new outcome, which released clients cannot parse, and so a protocol version that is activated by a change.
 
+**Not in version 6.** We looked for a ledger rule without new state, and there is none. A sender can pay a new account and be paid back, after which the state differs only in the number of accounts. So a rule that reads only
+balances and that number admits the same creation again, until it refuses every wallet of that balance. Only two kinds of rule remember the first creation:
+
+| Rule | What it changes for honest users |
+|---|---|
+| Usage for each account, which follows the money | Every payment from such an account writes two records, in order. An acknowledged and funded payment can be declined, depending on a history that no client can read from balances. |
+| A minimum balance that stays locked in each account | No wallet can pay out its whole balance, and a first payment needs that minimum. |
+
+Both cost every user something, against a member whose blocks name it, and whom the change that raises `max_accounts` can also remove. Its attack moves no one else's money, and payments between existing accounts go on.
+Neither was built, so the row stays open, and closing it needs a version 7.
+
 **Test.** `a_batch_is_held_to_the_account_limits_before_its_sender_is_finalized`, `batches_of_a_sender_that_is_funded_later_do_not_exceed_max_accounts_together`; `known_issue_a_faulty_origin_exceeds_an_allowance`.

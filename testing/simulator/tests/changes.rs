@@ -31,6 +31,24 @@ fn replacing_every_node_costs_no_slot_and_no_payment() {
     assert_eq!(report.slots.finalized_in_slot, 10);
 }
 
+/// The joining nodes are cut off for most of the load. Some cuts fall between their acceptance and its block.
+#[test]
+fn payments_are_acknowledged_while_an_accepted_change_waits_for_its_nodes() {
+    let latencies = [6, 8, 10, 12].into_par_iter().map(|at_s| {
+        let fault = format!(
+            "{{ at_s = {at_s}, duration_s = 40, target = 'nodes:4,5,6', kind = 'partition' }}"
+        );
+        let change = "{ at_s = 1, add_nodes = 3, remove = 'all' }";
+        simulate_changes(60, change, &fault).latencies.acknowledgement_latency_ms
+    });
+    let latencies: Vec<_> = latencies.collect();
+    assert!(latencies.iter().any(|latency| latency.p99 > Some(850)), "no change was deferred");
+    assert!(
+        latencies.iter().all(|latency| latency.p50.is_some_and(|ms| ms < 100)),
+        "{latencies:?}"
+    );
+}
+
 #[test]
 fn a_node_rejoins_unaided_after_three_epochs_that_rotated_every_key() {
     let changes = "{ at_s = 8, add_nodes = 2 }, { at_s = 8, rotate_keys = 'all' }, \
