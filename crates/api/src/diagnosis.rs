@@ -24,8 +24,8 @@ const REPEAT_PERIOD: Duration = Duration::from_secs(60);
 const STARTUP_SLOTS: u64 = 5;
 
 const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answers this node; see \
-    /v1/peers, and check that its network.peers lists every current member and, for an observer, \
-    that their network.observers list it";
+    /v1/peers, and check its network.peers and network.private_networks and, for an observer, \
+    that the members' network.observers list it";
 const SIGNING_BLOCKED_MESSAGE: &str = "the node signs nothing; see signing_blocker, and check that \
     the volumes of data_dir and audit_log accept writes";
 
