@@ -58,3 +58,7 @@ The comparison is not clean. The scenario's cut began 4 s before UDP was blocked
 The simulator passes this scenario, shortened to 76 s, with lag 2 and a p99 of 6.63 s before the cut and 7.40 s over the run (5.98 and 6.79 s on four cores). It charges neither the tunnels nor the pool's cost for each batch.
 
 **Next.** Reproduce the collapse with `scripts/emulate-links` and a limit on packets a second. For 1,000 nodes, give each a machine and a tunnel of its own, start them three minutes early, and run 512 first. One node sent 30 MB a second when finality began, which is not traced.
+
+## 1,000 nodes, second run
+
+**Question.** With [fewer packets](packets-of-a-large-fleet.md) and two nodes a machine instead of four, do 1,000 real nodes start, and what is their p99 before and through the cut? 160 processes saturate one machine of 32 cores, and the simulator has no kernel and no tunnels, so neither can answer it.
