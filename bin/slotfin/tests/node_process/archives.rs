@@ -83,7 +83,7 @@ fn a_wiped_node_and_old_receipts_are_restored_after_all_nodes_have_pruned_their_
     set_chain_table(&network, 0, "retained_blocks = 151\nsnapshot_interval_blocks = 100");
     let pruning_node = network.start_ready_nodes(1).remove(0);
     let [payment_id, transaction_id, row_id] = [ids[0][0], ids[3][0], ids[3][1]];
-    wait_until(|| pruning_node.send_request("/v1/blocks/40", None)["error"]["code"] == "pruned");
+    pruning_node.wait_until_pruned(40);
     let fetch_command = format!("receipt fetch {payment_id} --node {}", pruning_node.api_address);
     assert_output(directory, &fetch_command, 1, "pruned");
     pruning_node.wait_until_finalized(&pruning_node.submit_payment(1));

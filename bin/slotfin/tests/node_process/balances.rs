@@ -10,7 +10,7 @@ use slotfin_types::*;
 use crate::{
     harness::TestNetwork,
     history::write_history,
-    support::{assert_output, run_json_command, wait_until},
+    support::{assert_output, run_json_command},
 };
 
 /// No point of prime order.
@@ -109,7 +109,7 @@ fn a_pruned_node_exports_from_its_snapshots_once_it_has_stopped() {
         config + "[chain]\nretained_blocks = 151\nsnapshot_interval_blocks = 100",
     );
     let node = network.start_ready_nodes(1).remove(0);
-    wait_until(|| node.send_request("/v1/blocks/5", None)["error"]["code"] == "pruned");
+    node.wait_until_pruned(5);
     // Only a later block verifies a snapshot.
     (1..=2).for_each(|amount| node.wait_until_finalized(&node.submit_payment(amount)));
     assert_output(directory, "export-balances --config 0.toml", 1, "is in use by another process");

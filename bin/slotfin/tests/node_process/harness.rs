@@ -202,6 +202,15 @@ impl NodeProcess {
         wait_until(|| self.send_request(&route, None)["status"] == "finalized");
     }
 
+    /// An earlier request for the block would keep it in the API's cache.
+    pub fn wait_until_pruned(&self, height: u64) {
+        wait_until(|| {
+            self.send_request("/v1/status", None)["first_retained_height"].as_u64() > Some(height)
+        });
+        let answer = self.send_request(&format!("/v1/blocks/{height}"), None);
+        assert_eq!(answer["error"]["code"], "pruned");
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_path).unwrap_or_default()
     }
