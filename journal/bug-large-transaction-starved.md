@@ -22,4 +22,6 @@ Nodes grant 1.75 blocks, and shares of 1.33 more, and promise them within four b
 
 The former known-issue scenario, which replaces its only node three times, fails with 14 of 200 seeds at a limit of 100, and with 0 of 200 at 300. Those failures are still not traced.
 
-**Tests:** `scenarios/regressions/starved-large-transaction.toml`, `transactions_need_blocks_of_300_entries`.
+The scenario of the first fault activated version 6 at a limit of 100, which is now refused. Started at version 6, it passed without the selection rule too, and failed with 2 of 40 seeds with it. A test of the selection replaces it.
+
+**Tests:** `the_oldest_transaction_of_over_half_a_block_precedes_the_shares`, `transactions_need_blocks_of_300_entries`.

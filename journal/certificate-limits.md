@@ -20,6 +20,9 @@ The replica now restores the stored checkpoint. Everything else reads a `Minimal
 
 A change may have 5.6 MB and its signatures 1.1 MB, so even an honest handover could exceed a packet. The chain's topics now allow 15 MiB.
 
+The 8 MiB stay in protocol version 6, although they exclude a certificate of raw votes from about 262,000 validators on. By arithmetic, each node would have to receive and check 175,000 signatures for it, and a node that
+missed the round would pull 8 MB. A higher limit would admit a fallback that comes after the next slot's planned certificate, and larger receipts for every verifier.
+
 ## A limit is also a way to stall
 
 A node used to stop verifying at a quorum. Liars can complete that quorum with pieces that exceed the limits, which would leave the round without a certificate. Three rules prevent it.
