@@ -135,6 +135,7 @@ fn verify_blocks(archive: &Archive, keys: &EpochKeys) -> anyhow::Result<u64> {
     let mut report_progress = create_progress_printer("verified down");
     for last_height in archive.list_last_heights() {
         let mut file = archive.open_file(last_height)?.with_read_ahead();
+        file.verify_last_slot()?;
         for height in file.list_headers().iter().rev().map(|header| header.height) {
             report_progress(height);
             let (block, proof) = file.read_block(height)?;

@@ -57,10 +57,14 @@ fn a_backup_and_then_its_node_extend_one_archive_across_epochs() {
         &|_| other_handover.clone(),
         "epoch 1 is invalid",
     );
-    let hide_handover = |bytes| {
-        String::from_utf8(bytes).unwrap().replace("handover_count\":2", "handover_count\":1").into()
-    };
-    assert_defect("archive.json", &hide_handover, "block 7 contradicts the handovers");
+    for (old_text, new_text, expected_text) in [
+        ("handover_count\":2", "handover_count\":1", "block 7 contradicts the handovers"),
+        ("last_slot\":", "last_slot\":1", "archive.json: last_slot of blocks/"),
+    ] {
+        let edit_text =
+            |bytes| String::from_utf8(bytes).unwrap().replace(old_text, new_text).into();
+        assert_defect("archive.json", &edit_text, expected_text);
+    }
 }
 
 #[test]

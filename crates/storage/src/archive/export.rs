@@ -1,6 +1,6 @@
 //! Appends the new blocks of a data directory to an archive, without a lock or any help from the node.
 //!
-//! A file is durable before the index lists it, and the index is replaced atomically. So an
+//! A file is complete and durable before it gets its name, and the index lists it after that. So an
 //! interrupted export leaves at most unlisted files, which the next one overwrites.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use super::{
 use crate::{
     ChainReader, Disk, DiskFile, EpochStore, HistoryError, OpenMode, Result, StorageError,
     backup::{COPY_CHUNK_BYTES, copy_file},
-    disk::{open_if_present, replace_file},
+    disk::{format_partial_path, open_if_present, rename_partial_file, replace_file},
     record,
 };
 
@@ -111,7 +111,7 @@ fn read_or_create_index(setup: &ExportSetup, spec: &ChainSpec) -> Result<Archive
         ArchiveIndex::new(spec.chain_id, setup.first_height.unwrap_or_default().max(Height(1)));
     if open_if_present(&*setup.destination, INDEX_PATH)?.is_none() {
         let names = setup.destination.list_directory("")?;
-        let ignored_names = ["lost+found".into(), format!("{INDEX_PATH}.partial")];
+        let ignored_names = ["lost+found".into(), format_partial_path(INDEX_PATH)];
         return match names.iter().find(|name| !ignored_names.contains(name)) {
             Some(name) => {
                 Err(refuse_directory(setup, format!("it contains {name:?} but no {INDEX_PATH}")))
@@ -184,10 +184,10 @@ impl Exporter<'_> {
         for (file, path) in
             self.setup.genesis_files.into_iter().zip([format::GENESIS_PATH, format::ACCOUNTS_PATH])
         {
-            copy_file(file, file.get_length()?, &[], disk, path)?;
+            copy_file(file, file.get_length()?, &[], disk, &format_partial_path(path))?;
+            rename_partial_file(disk, path)?;
         }
-        disk.create_directory(format::BLOCKS_DIRECTORY)?;
-        disk.sync_directory("")
+        disk.create_directory(format::BLOCKS_DIRECTORY)
     }
 
     fn save_index(&self) -> Result<()> {
@@ -228,7 +228,8 @@ impl Exporter<'_> {
             return Ok(false);
         }
         let path = format::format_blocks_path(first_height);
-        let file = self.setup.destination.open_file(&path, OpenMode::Create)?;
+        let file =
+            self.setup.destination.open_file(&format_partial_path(&path), OpenMode::Create)?;
         let mut file = OpenFile {
             file,
             rows: Vec::new(),
@@ -261,21 +262,20 @@ impl Exporter<'_> {
         let disk = &*self.setup.destination;
         while rows.pop_if(|row| row.get_proof_offsets().is_empty()).is_some() {}
         let Some(&TableRow { header, end_offset, .. }) = rows.last() else {
-            return disk.remove_file(path);
+            return disk.remove_file(&format_partial_path(path));
         };
         let table = record::encode_value(&rows);
         file.write_at(end_offset, &table)?;
         file.set_length(end_offset + table.len() as u64)?;
-        disk.sync_group(&[&*file], format::BLOCKS_DIRECTORY)?;
+        file.sync_data()?;
         let (sets, first_epoch) = (&self.setup.sets, Epoch(self.index.handover_count));
         let end_epoch = sets.get_for_height(header.height + 1).epoch;
         for handover in sets.list_handovers(first_epoch, end_epoch) {
             disk.create_directory(format::HANDOVERS_DIRECTORY)?;
             let path = format::format_handover_path(handover.change.change.epoch);
-            let file = disk.open_file(&path, OpenMode::Create)?;
-            file.write_at(0, &record::encode_value(&handover))?;
-            disk.sync_group(&[&*file], format::HANDOVERS_DIRECTORY)?;
+            replace_file(disk, &path, &record::encode_value(&handover))?;
         }
+        rename_partial_file(disk, path)?;
         let index = &mut self.index;
         (index.height, index.root) = (header.height, header.compute_root());
         index.handover_count = end_epoch.0;

@@ -227,6 +227,16 @@ impl ArchiveFile<'_> {
         (!offsets.is_empty()).then(|| self.read_record(offsets, &defect, decode)).transpose()
     }
 
+    /// Fails unless the index has the slot of this file's last block, by which a look-up selects files.
+    pub fn verify_last_slot(&self) -> Result<()> {
+        let BlockHeader { height, slot, .. } = self.rows[self.rows.len() - 1].header;
+        let found = self.archive.index.files[self.archive.find_file_index(height)].last_slot;
+        (found == slot).then_some(()).ok_or_else(|| {
+            let defect = format!("last_slot of {} is {found}, expected {slot}", self.path);
+            self.archive.create_file_error(INDEX_PATH, defect)
+        })
+    }
+
     /// Fails unless the fingerprints of `block`, which is from this file, are those of its ids.
     pub fn verify_fingerprints(&mut self, block: &Block) -> Result<()> {
         let row = self.get_row(block.header.height);

@@ -16,6 +16,7 @@ fn export_from(
     first_height: Option<u64>,
 ) -> Result<ExportReport> {
     let file = MemoryDisk::default().open_file("genesis", OpenMode::Create).unwrap();
+    file.write_at(0, b"genesis").unwrap();
     let setup = ExportSetup {
         source,
         destination: Arc::new(destination.clone()),
@@ -182,6 +183,32 @@ fn an_interrupted_export_loses_nothing_and_the_next_one_completes_it() {
             if result.is_ok() {
                 break;
             }
+        }
+    }
+}
+
+/// A cache, or a copy that skips existing names, would keep an incomplete file for ever.
+#[test]
+fn no_file_is_incomplete_under_its_final_name() {
+    let (source, complete) = (create_source(&make_chain(12, 6, 3)[1..]).0, MemoryDisk::default());
+    export_disk(&source, &complete).unwrap();
+    for operation_count in 0.. {
+        let archive = MemoryDisk::default();
+        archive.fail_after(operation_count);
+        let result = export_disk(&source, &archive);
+        let visible = archive.copy_deep();
+        archive.lose_power(operation_count);
+        for path in ["genesis.json", "accounts.bin", FIRST_FILE] {
+            for disk in [&visible, &archive] {
+                assert!(
+                    disk.open_file(path, OpenMode::Read).is_err()
+                        || read_bytes(disk, path) == read_bytes(&complete, path),
+                    "{path} is incomplete after {operation_count} operations"
+                );
+            }
+        }
+        if result.is_ok() {
+            break;
         }
     }
 }
