@@ -7,14 +7,14 @@ use std::{
 
 use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
-use slotfin_node::{ChainFiles, NodeConfig, read_checkpoint, read_genesis};
+use slotfin_node::{ChainFiles, FollowerConfig, NodeConfig, read_checkpoint, read_genesis};
 use slotfin_storage::{DataDirectory, EpochStore, RealDisk};
 use slotfin_types::{ChainSpec, Epoch, NodeIndex, ValidatorSets};
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
 #[derive(clap::Args)]
 pub struct DataOptions {
-    /// The node's TOML configuration file
+    /// The TOML configuration file of the node or follower
     #[arg(long, env = "SLOTFIN_CONFIG", value_name = "FILE")]
     config: PathBuf,
     /// Overrides genesis_file
@@ -31,10 +31,37 @@ pub struct DataOptions {
     audit_log: Option<PathBuf>,
 }
 
+/// A follower has the files of a node without keys.
+fn convert_to_node_config(follower: FollowerConfig) -> NodeConfig {
+    NodeConfig {
+        genesis_file: follower.genesis_file,
+        accounts_file: follower.accounts_file,
+        key_file: None,
+        key_command: None,
+        next_key_file: None,
+        next_key_command: None,
+        base_directory: PathBuf::new(),
+        checkpoint_file: Some(follower.checkpoint_file),
+        data_dir: follower.data_dir,
+        audit_log: None,
+        fault_file: None,
+        clock_advance_ms: follower.clock_advance_ms,
+        network: Default::default(),
+        api: follower.api,
+        protocol: Default::default(),
+        chain: follower.chain,
+        memory: follower.memory,
+    }
+}
+
 impl DataOptions {
     /// Reads the configuration and its genesis.
     pub fn load_config(self) -> anyhow::Result<(NodeConfig, ChainSpec)> {
-        let mut config = NodeConfig::read_file(&self.config)?;
+        let mut config = NodeConfig::read_file(&self.config).or_else(|error| {
+            let follower = FollowerConfig::read_file(&self.config).ok();
+            let follower = follower.filter(|follower| !follower.upstreams.is_empty());
+            follower.map(convert_to_node_config).ok_or(error)
+        })?;
         config.genesis_file = self.genesis_file.unwrap_or(config.genesis_file);
         config.override_key_file(self.key_file);
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);

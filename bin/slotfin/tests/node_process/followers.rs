@@ -60,6 +60,10 @@ fn merchants_use_a_chain_of_two_followers_which_take_no_payments() {
         second.send_request(&format!("/v1/accounts/{recipient}"), None)["error"]["code"],
         "no_finality"
     );
+    network.write_file("first.toml", "upstreams = ['unused:1']\ndata_dir = 'first'");
+    for command in ["verify-data", "archive export archive", "export-balances --out balances"] {
+        run_json_command(&directory, &format!("{command} --config first.toml"));
+    }
     let restarted = start_follower(&network, "first", &[&node.api_address]);
     restarted.wait_until_finalized(&id);
 }
