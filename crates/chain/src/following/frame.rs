@@ -12,6 +12,13 @@ pub(super) fn encode_frame(packet: &Packet) -> Vec<u8> {
     frame
 }
 
+/// The bytes that a follower needs of a frame that starts with `prefix`. The rest is padding.
+pub fn count_unpadded_bytes(prefix: &[u8]) -> usize {
+    let length =
+        prefix.first_chunk().map_or(usize::MAX, |length| u32::from_le_bytes(*length) as usize);
+    size_of::<u32>() + length.min(Packet::MAX_CHAIN_BODY_BYTES)
+}
+
 /// The body in `frame`; `None` if it is truncated or too large.
 pub(super) fn decode_frame(frame: &[u8]) -> Option<&[u8]> {
     let (length, rest) = frame.split_first_chunk()?;

@@ -8,7 +8,7 @@ mod request;
 mod server;
 
 pub(crate) use feed::FinalityFeed;
-pub use frame::MAX_FRAME_BYTES;
+pub use frame::{MAX_FRAME_BYTES, count_unpadded_bytes};
 pub use report::{FinalityReport, Relevance, ReportError, VerifiedFinality};
 pub use request::SyncRequest;
 pub use server::SyncServer;
