@@ -1,10 +1,13 @@
 //! What the chain's thread publishes for followers with each finalization.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
 use slotfin_ledger::Snapshot;
-use slotfin_types::{BlockHeader, CertifiedCheckpoint, Hash, Round, Timing, UnixMs};
+use slotfin_types::{Block, BlockHeader, CertifiedCheckpoint, Hash, Round, Timing, UnixMs};
 use tokio::sync::watch;
 
 use crate::{message::StateRequest, served_states::ServedStates};
@@ -12,11 +15,12 @@ use crate::{message::StateRequest, served_states::ServedStates};
 /// The reported blocks that a follower can request without their heights.
 const RECENT_HEADER_COUNT: usize = 64;
 
-/// The highest durable proof, and the header of its block. Genesis has no proof.
+/// The highest proof whose block is executed. It may not be durable yet. Genesis has no proof.
 #[derive(Clone)]
 pub(super) struct FinalizedTip {
     pub header: BlockHeader,
     pub finality: Option<CertifiedCheckpoint>,
+    block: Weak<Block>,
 }
 
 impl FinalizedTip {
@@ -35,29 +39,36 @@ pub(crate) struct FinalityFeed {
 impl FinalityFeed {
     pub fn new(header: BlockHeader, finality: Option<CertifiedCheckpoint>) -> Self {
         Self {
-            tip: watch::Sender::new(FinalizedTip { header, finality }),
+            tip: watch::Sender::new(FinalizedTip { header, finality, block: Weak::new() }),
             recent_headers: Mutex::new([(header.compute_root(), header)].into()),
             states: Mutex::default(),
         }
     }
 
-    /// `state` is that of the block of `finality`.
-    pub fn publish_finality(
-        &self,
-        now: UnixMs,
-        timing: Timing,
-        finality: CertifiedCheckpoint,
-        state: Snapshot,
-    ) {
-        let (root, header) = (finality.checkpoint.root, state.get_header());
-        if self.tip.borrow().header != header {
-            self.states.lock().add_state(state);
+    /// Precedes the write of `finality`, which the followers' downloads thus overlap. `block` is its
+    /// block, unless that is the tip already.
+    pub fn publish_finality(&self, finality: CertifiedCheckpoint, block: Option<&Arc<Block>>) {
+        let mut tip = self.tip.borrow().clone();
+        if let Some(block) = block {
+            (tip.header, tip.block) = (block.header, Arc::downgrade(block));
             let mut headers = self.recent_headers.lock();
-            headers.push_front((root, header));
+            headers.push_front((finality.checkpoint.root, block.header));
             headers.truncate(RECENT_HEADER_COUNT);
         }
-        self.tip.send_replace(FinalizedTip { header, finality: Some(finality) });
-        self.states.lock().expire_pins(now, timing);
+        self.tip.send_replace(FinalizedTip { finality: Some(finality), ..tip });
+    }
+
+    /// `state` is the finalized one.
+    pub fn add_state(&self, now: UnixMs, timing: Timing, state: Snapshot) {
+        let mut states = self.states.lock();
+        states.expire_pins(now, timing);
+        states.add_state(state);
+    }
+
+    /// The block of the published proof, if it has `root` and is still in memory.
+    pub(super) fn find_block(&self, root: &Hash) -> Option<Arc<Block>> {
+        let tip = self.tip.borrow();
+        tip.block.upgrade().filter(|_| tip.header.compute_root() == *root)
     }
 
     pub(super) fn find_header(&self, root: &Hash) -> Option<BlockHeader> {

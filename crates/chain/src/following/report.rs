@@ -104,7 +104,9 @@ impl FinalityReport {
         let (round, epoch) =
             (self.get_checkpoint().round, view.get_epochs().get_sets().get_latest().epoch);
         let is_in_chain = || {
-            let stored = view.get_reader().read_retained_header(self.header.height);
+            let stored = Some(tip.header).filter(|header| header.height == self.header.height);
+            let stored =
+                stored.or_else(|| view.get_reader().read_retained_header(self.header.height));
             self.header.height <= tip.header.height
                 && stored.is_none_or(|stored| stored == self.header)
         };

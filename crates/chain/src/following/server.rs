@@ -1,12 +1,14 @@
 //! The upstream's side.
 
-use slotfin_types::{BlockHeader, Epoch, Hash, NodeIndex, Round, Slot, Topic, UnixMs};
+use std::sync::Arc;
+
+use slotfin_types::{Block, BlockHeader, Epoch, Hash, NodeIndex, Round, Slot, Topic, UnixMs};
 
 use super::{FinalityReport, SyncRequest, frame::encode_frame};
 use crate::{
     ChainExecutor, ChainView, JobResult,
     job::{HeldData, ServeTask, Task, TaskOutput},
-    message::{ChangeRank, EpochStatus, Request},
+    message::{BodyRequest, ChangeRank, EpochStatus, Request},
 };
 
 /// A request for more headers below the tip is one for history.
@@ -50,7 +52,7 @@ impl SyncServer {
             Request::Headers(request) => {
                 self.view.get_tip().height < request.min_height + MAX_RECENT_HEADER_COUNT
             }
-            Request::Body(request) => self.view.get_recent_block(request.height).is_some(),
+            Request::Body(request) => self.find_recent_block(&request).is_some(),
             Request::State(_) | Request::Epoch(_) => false,
         }
     }
@@ -62,8 +64,9 @@ impl SyncServer {
             Request::Headers(request) => {
                 Some(HeldData::Headers(Vec::from_iter(self.find_reported_header(&request.root))))
             }
-            Request::Body(request) => (self.view.get_recent_block(request.height))
-                .map(|recent| HeldData::Block(recent.block, None)),
+            Request::Body(request) => {
+                self.find_recent_block(&request).map(|block| HeldData::Block(block, None))
+            }
             Request::State(request) => {
                 self.view.get_feed().pin_state(now, clock.timing, &request).map(HeldData::State)
             }
@@ -80,6 +83,11 @@ impl SyncServer {
             JobResult(Ok(TaskOutput::Served(response))) => encode_frame(&response.packet),
             _ => encode_frame(&request.create_refusal()),
         }
+    }
+
+    fn find_recent_block(&self, request: &BodyRequest) -> Option<Arc<Block>> {
+        let reported = self.view.get_feed().find_block(&request.root);
+        reported.or_else(|| Some(self.view.get_recent_block(request.height)?.block))
     }
 
     /// The header of a recent tip or of a terminal block, whose proofs are a follower's targets.

@@ -1,4 +1,4 @@
-//! A follower of the cluster's nodes. Its exchanges and jobs take no time.
+//! A follower of the cluster's nodes. Its jobs take no time, and by default neither do its exchanges.
 
 use std::{collections::VecDeque, num::NonZeroU64, sync::Arc};
 
@@ -7,8 +7,8 @@ use slotfin_chain::{
     ReportError, SyncRequest, SyncServer,
 };
 use slotfin_types::{
-    Certificate, ChainCommand, ChainSpec, Epoch, Height, NodeIndex, Outgoing, Packet, PaymentId,
-    ProtocolVersion, UnixMs,
+    Certificate, ChainCommand, ChainSpec, Checkpoint, Epoch, Height, NodeIndex, Outgoing, Packet,
+    PaymentId, ProtocolVersion, UnixMs,
 };
 
 use crate::{
@@ -29,6 +29,10 @@ struct Follower {
     now: UnixMs,
     upstreams: Vec<(SyncServer, AnswerFilter)>,
     request_count: usize,
+    /// By upstream.
+    delays_ms: Vec<u64>,
+    /// Each with the time of its arrival.
+    delayed_answers: Vec<(UnixMs, ChainInput)>,
 }
 
 fn to_node_index(index: usize) -> NodeIndex {
@@ -44,7 +48,15 @@ impl Follower {
     fn new(cluster: &Cluster, upstreams: &[&Node], node: Node) -> Self {
         let upstreams = upstreams.iter().map(|node| (create_server(node), Box::new(Some) as _));
         let (spec, upstreams) = (cluster.spec.clone(), upstreams.collect());
-        let mut follower = Self { node, spec, now: cluster.now, upstreams, request_count: 0 };
+        let mut follower = Self {
+            node,
+            spec,
+            now: cluster.now,
+            upstreams,
+            request_count: 0,
+            delays_ms: Vec::new(),
+            delayed_answers: Vec::new(),
+        };
         follower.restart_process();
         follower
     }
@@ -83,11 +95,15 @@ impl Follower {
 
     fn send_request(&mut self, Outgoing { recipients, packet }: Outgoing) -> Option<ChainInput> {
         let request = SyncRequest::from_packet(&packet)?;
-        let (server, filter) = &mut self.upstreams[(recipients[0].0 - to_node_index(0).0) as usize];
+        let index = (recipients[0].0 - to_node_index(0).0) as usize;
+        let (server, filter) = &mut self.upstreams[index];
         self.request_count += 1;
         let frame = filter(server.read_answer(self.now, &SyncRequest::decode(&packet.body)?))?;
         let answer = request.decode_answer(&frame).unwrap_or_else(|| request.create_refusal());
-        Some(ChainInput::Packet(recipients[0], answer))
+        let input = ChainInput::Packet(recipients[0], answer);
+        let Some(delay_ms) = self.delays_ms.get(index) else { return Some(input) };
+        self.delayed_answers.push((self.now + delay_ms, input));
+        None
     }
 
     fn fetch_report(&self, index: usize) -> Vec<u8> {
@@ -122,6 +138,9 @@ impl Follower {
             }
             self.now += TICK_MS;
             self.pass_input(ChainInput::Tick);
+            let due =
+                Vec::from_iter(self.delayed_answers.extract_if(.., |(time, _)| *time <= self.now));
+            due.into_iter().for_each(|(_, input)| self.pass_input(input));
         }
     }
 
@@ -191,6 +210,25 @@ fn a_prefetched_block_is_invisible_until_its_proof_which_then_needs_no_request()
     follower.handle_report(0, &follower.fetch_report(0)).unwrap();
     assert_eq!(follower.request_count, 2);
     follower.assert_same_history(&cluster.nodes[0]);
+}
+
+#[test]
+fn a_follower_gets_a_block_while_its_upstream_is_writing_the_proof() {
+    let mut cluster = Cluster::new(1, 1);
+    let mut follower = Follower::from_indexes(&cluster, &[0]);
+    cluster.submit_payments(0, 20, VALID_SIGNATURE);
+    cluster.run_for(SLOT_MS);
+    let (header, _) = cluster.build_block(0, cluster.get_slot(), cluster.spec.anchor.root);
+    cluster.send_finalize(
+        0,
+        Checkpoint { round: header.slot.to_vote_round(), root: header.compute_root() },
+    );
+    follower.run_for(&cluster, TICK_MS);
+    assert_eq!(
+        (header.payment_count, cluster.nodes[0].get_view().get_tip().height),
+        (20, Height(0))
+    );
+    assert_eq!(follower.node.get_view().get_tip(), header);
 }
 
 #[test]
