@@ -191,8 +191,20 @@ impl Exporter<'_> {
     }
 
     fn save_index(&self) -> Result<()> {
-        let text = serde_json::to_string(&self.index).expect("an index has only string keys");
-        replace_file(&*self.setup.destination, INDEX_PATH, (text + "\n").as_bytes())
+        let text =
+            serde_json::to_string(&self.index).expect("an index has only string keys") + "\n";
+        self.check_list_length(INDEX_PATH, text.len())?;
+        replace_file(&*self.setup.destination, INDEX_PATH, text.as_bytes())
+    }
+
+    /// Refuses to write what no reader would accept.
+    fn check_list_length(&self, subject: &str, length: usize) -> Result<()> {
+        format::check_list_length(subject, length).map_err(|defect| {
+            refuse_directory(
+                &self.setup,
+                format!("{defect}; start another archive with --from-height"),
+            )
+        })
     }
 
     /// The verified block at `height`, with a proof of its own if there is one.
@@ -265,6 +277,7 @@ impl Exporter<'_> {
             return disk.remove_file(&format_partial_path(path));
         };
         let table = record::encode_value(&rows);
+        self.check_list_length("the next table", table.len())?;
         file.write_at(end_offset, &table)?;
         file.set_length(end_offset + table.len() as u64)?;
         file.sync_data()?;

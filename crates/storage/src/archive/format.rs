@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use slotfin_types::{
-    Block, BlockHeader, CertifiedCheckpoint, Epoch, Hash, Height, PaymentId, Slot,
+    Block, BlockHeader, CertifiedCheckpoint, ChainParameters, Epoch, Hash, Height, Packet,
+    PaymentId, Slot,
 };
 use ssz::{Decode, Encode as _};
 use ssz_derive::{Decode, Encode};
@@ -20,6 +21,21 @@ pub(super) const GENESIS_PATH: &str = "genesis.json";
 pub(super) const ACCOUNTS_PATH: &str = "accounts.bin";
 pub(super) const BLOCKS_DIRECTORY: &str = "blocks";
 pub(super) const HANDOVERS_DIRECTORY: &str = "handovers";
+
+/// The largest index (over 200,000 files) or table (over 100,000 blocks). An archive is untrusted, and
+/// a node holds each read in memory.
+pub(super) const MAX_LIST_BYTES: usize = 16 << 20;
+/// A change and its proof, which each fit in a packet.
+pub(super) const MAX_HANDOVER_BYTES: usize = Packet::MAX_CHAIN_BODY_BYTES + Packet::MAX_BODY_BYTES;
+/// More than the longest encoding of an entry and its fingerprint.
+const MAX_ENTRY_BYTES: u64 = 192;
+
+/// The defect of `subject`, an index or a table of `length` bytes, if it is too large.
+pub(super) fn check_list_length(subject: &str, length: usize) -> Result<(), String> {
+    (length <= MAX_LIST_BYTES)
+        .then_some(())
+        .ok_or_else(|| format!("{subject} has more than {MAX_LIST_BYTES} bytes"))
+}
 
 pub(super) fn format_blocks_path(first_height: Height) -> String {
     format!("{BLOCKS_DIRECTORY}/{first_height:012}.blocks")
@@ -73,7 +89,10 @@ impl ArchiveIndex {
         struct Version {
             format: u32,
         }
-        let describe_error = |error| format!("it is not the index of an archive: {error}");
+        check_list_length("it", bytes.len())?;
+        let describe_error = |error: serde_json::Error| {
+            format!("it is not the index of an archive: {:.200}", error.to_string())
+        };
         let Version { format } = serde_json::from_slice(bytes).map_err(describe_error)?;
         if format != FORMAT_VERSION {
             return Err(format!(
@@ -112,6 +131,19 @@ pub(super) struct TableRow {
 impl TableRow {
     pub(super) fn list_offsets(&self) -> [u64; 4] {
         [self.fingerprints_offset, self.body_offset, self.proof_offset, self.end_offset]
+    }
+
+    /// Fails if the records, whose offsets ascend, exceed those of any block with this header.
+    pub(super) fn check_length(&self) -> Result<(), String> {
+        let BlockHeader { height, payment_count, .. } = self.header;
+        let entry_count = u64::from(payment_count.min(ChainParameters::MAX_BLOCK_PAYMENTS));
+        let max_length = MAX_HANDOVER_BYTES as u64 + entry_count * MAX_ENTRY_BYTES;
+        let length = self.end_offset - self.fingerprints_offset;
+        (length <= max_length).then_some(()).ok_or_else(|| {
+            format!(
+                "the records of block {height} have {length} bytes, expected at most {max_length}"
+            )
+        })
     }
 
     pub(super) fn get_proof_offsets(&self) -> Range<u64> {

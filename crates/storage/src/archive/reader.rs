@@ -11,12 +11,12 @@ use ssz::Decode;
 
 use super::{
     ArchiveIndex, ArchiveSource,
-    format::{self, INDEX_PATH, TableRow},
+    format::{self, INDEX_PATH, MAX_HANDOVER_BYTES, MAX_LIST_BYTES, TableRow},
 };
 use crate::{Result, StorageError, record};
 
-/// The largest index, handover, table or block. An index of this size lists three million files.
-const MAX_READ_BYTES: usize = 256 << 20;
+/// No node reads that file.
+const MAX_GENESIS_BYTES: usize = 256 << 20;
 /// A descending scan gets this much of the lower blocks with each read.
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 
@@ -41,7 +41,7 @@ impl Archive {
     pub fn open(source: Box<dyn ArchiveSource>, chain_id: Option<Hash>) -> Result<Self> {
         let create_error =
             |defect| StorageError::from_corruption(source.describe_path(INDEX_PATH), defect);
-        let index = ArchiveIndex::parse_json(&source.read_file(INDEX_PATH, MAX_READ_BYTES)?)
+        let index = ArchiveIndex::parse_json(&source.read_file(INDEX_PATH, MAX_LIST_BYTES + 1)?)
             .map_err(create_error)?;
         if let Some(expected) = chain_id.filter(|expected| *expected != index.chain_id) {
             let found = index.chain_id;
@@ -73,7 +73,7 @@ impl Archive {
 
     /// The text of the archive's copy of `genesis.json`.
     pub fn read_genesis(&self) -> Result<Vec<u8>> {
-        self.source.read_file(format::GENESIS_PATH, MAX_READ_BYTES)
+        self.source.read_file(format::GENESIS_PATH, MAX_GENESIS_BYTES)
     }
 
     /// Fails unless the archive has the opening balances of `genesis`.
@@ -92,7 +92,7 @@ impl Archive {
     /// The unverified handover that ends `epoch`.
     pub fn read_handover(&self, epoch: Epoch) -> Result<Handover> {
         let path = format::format_handover_path(epoch);
-        let bytes = self.source.read_file(&path, MAX_READ_BYTES)?;
+        let bytes = self.source.read_file(&path, MAX_HANDOVER_BYTES)?;
         (record::verify_record(&bytes).and_then(|payload| Handover::from_ssz_bytes(payload).ok()))
             .ok_or_else(|| self.create_file_error(&path, "it is truncated or corrupt".into()))
     }
@@ -120,6 +120,8 @@ impl Archive {
             read_ahead_bytes: 0,
             buffer: Default::default(),
         };
+        format::check_list_length("its table", table_bytes as usize)
+            .map_err(|defect| file.create_error(defect))?;
         let offsets = entry.table_offset..entry.table_offset.saturating_add(table_bytes);
         let rows: Vec<TableRow> = file.read_value(offsets)?;
         let is_linked = |parent: &TableRow, child: &TableRow| {
@@ -135,6 +137,9 @@ impl Archive {
                 entry.last_height
             )));
         }
+        rows.iter()
+            .try_for_each(TableRow::check_length)
+            .map_err(|defect| file.create_error(defect))?;
         Ok(ArchiveFile { rows, ..file })
     }
 
@@ -177,10 +182,8 @@ impl ArchiveFile<'_> {
         if offsets.start < buffer_offset || offsets.end > buffer_offset + buffer_length {
             let start = offsets.start.min(offsets.end.saturating_sub(self.read_ahead_bytes));
             let length = (offsets.end - start) as usize;
-            if !(1..=MAX_READ_BYTES).contains(&length) {
-                return Err(self.create_error(format!(
-                    "the record at offset {start} has {length} bytes, expected 1 to {MAX_READ_BYTES}"
-                )));
+            if length == 0 {
+                return Err(self.create_error(format!("the record at offset {start} is empty")));
             }
             self.buffer = (start, self.archive.source.read_range(&self.path, start, length)?);
         }

@@ -298,6 +298,46 @@ fn a_damaged_last_file_is_reported_after_the_new_blocks_are_saved() {
     assert_archived(&archive, &chain[1..]);
 }
 
+/// Each of these sizes is the server's choice, and a node holds what it reads in memory.
+#[test]
+fn an_oversized_index_table_or_block_is_refused_before_it_is_read() {
+    const OVERSIZED_BYTES: usize = 17 << 20;
+    let archive = MemoryDisk::default();
+    export_disk(&create_source(&make_chain(13, 1, 3)[1..]).0, &archive).unwrap();
+    let (index, mut bytes) =
+        (read_bytes(&archive, "archive.json"), read_bytes(&archive, FIRST_FILE));
+    let open_first_file = |index: &[u8]| {
+        write_bytes(&archive, "archive.json", index);
+        open_archive(&archive)?.open_file(Height(1)).map(drop)
+    };
+    assert_error(
+        open_first_file(&[index.clone(), vec![b' '; OVERSIZED_BYTES]].concat()),
+        "archive.json: it has more than 16777216 bytes",
+    );
+    let text = String::from_utf8(index.clone()).unwrap();
+    assert_error(
+        open_first_file(
+            text.replace(r#""height":1,"#, r#""height":120000,"#)
+                .replace(r#""last_height":1,"#, r#""last_height":120000,"#)
+                .as_bytes(),
+        ),
+        "its table has more than 16777216 bytes",
+    );
+    let long_text = format!(r#"{{"format":"{}"}}"#, "a".repeat(10_000));
+    assert!(open_first_file(long_text.as_bytes()).unwrap_err().to_string().len() < 1_000);
+
+    // The table ends with the last row's end_offset and the checksum.
+    let table_offset =
+        serde_json::from_slice::<serde_json::Value>(&index).unwrap()["files"][0]["table_offset"]
+            .as_u64()
+            .unwrap();
+    bytes.truncate(bytes.len() - 12);
+    bytes.extend((2 * OVERSIZED_BYTES as u64).to_le_bytes());
+    bytes.extend(crc32fast::hash(&bytes[table_offset as usize..]).to_le_bytes());
+    write_bytes(&archive, FIRST_FILE, &bytes);
+    assert_error(open_first_file(&index), "the records of block 1 have 35651584 bytes");
+}
+
 #[test]
 fn any_truncation_or_flipped_byte_yields_an_error_or_the_right_receipt() {
     let (chain, archive) = (make_chain(11, 4, 3), MemoryDisk::default());
