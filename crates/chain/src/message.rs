@@ -106,6 +106,8 @@ pub(crate) struct BodyRequest {
     pub part_index: u32,
     /// Whether to attach the block's own finality proof, if one is stored.
     pub includes_proof: bool,
+    /// Whether the requester only stores the block, and votes without it.
+    pub is_backfill: bool,
 }
 
 /// Asks for one part of the difference to the highest state in `min_height..=max_height`.
@@ -136,6 +138,12 @@ pub(crate) enum Request {
     State(StateRequest),
     /// Asks for what follows the sender's status.
     Epoch(EpochStatus),
+}
+
+impl Request {
+    pub fn is_backfill(&self) -> bool {
+        matches!(self, Self::Body(request) if request.is_backfill)
+    }
 }
 
 /// Of two approved changes, the one with the higher rank is pending.
@@ -228,7 +236,8 @@ pub(crate) enum Message {
     /// The sender lacks the data, or its queue is full.
     Unavailable(Request),
     Redirect(Redirect),
-    /// The answers so far leave the sender within this many milliseconds.
+    /// The answers so far leave the sender within this many milliseconds. With 0, the sender has
+    /// capacity for requests that it has redirected.
     Backlog(u64),
     Headers(HeaderRun),
     Body(BodyPart),
@@ -318,8 +327,13 @@ mod tests {
             min_height: height,
             max_count: rng.random(),
         };
-        let body =
-            BodyRequest { root, height, part_index: rng.random(), includes_proof: rng.random() };
+        let body = BodyRequest {
+            root,
+            height,
+            part_index: rng.random(),
+            includes_proof: rng.random(),
+            is_backfill: rng.random(),
+        };
         let part = DifferencePart { first_chunk: rng.random(), ..Default::default() };
         let state = StateRequest {
             slice: PartSlice::default(),

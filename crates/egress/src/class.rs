@@ -83,7 +83,7 @@ pub(crate) enum Priority {
     Votes,
     /// What a peer has requested: blocks, history, certificates, and missed batches and proofs.
     Answers,
-    /// New batches. Their delay closes the pool's send window, which refuses new payments.
+    /// New batches, and the answers that no vote waits for. Their delay closes the pool's send window, which refuses new payments.
     Batches,
 }
 
@@ -91,6 +91,7 @@ impl Priority {
     pub fn from_packet(packet: &Packet, byte_count: u64) -> Self {
         match packet.topic {
             Topic::Control | Topic::PartialControl | Topic::PaymentControl => Self::Control,
+            _ if packet.is_background => Self::Batches,
             _ if packet.is_answer => Self::Answers,
             Topic::Partials | Topic::Certificates => Self::Votes,
             Topic::Payments => Self::Batches,

@@ -95,6 +95,18 @@ fn frames_leave_by_priority_and_control_is_never_paced() {
 }
 
 #[test]
+fn a_background_answer_follows_other_answers_and_earlier_batches() {
+    let mut driver = Driver::new(4, 8);
+    driver.send_packet([0], &make_packet(Topic::Payments, 2, 20_000));
+    for (peer, topic, label) in [(0, Topic::Sync, 3), (1, Topic::Payments, 4)] {
+        let packet = make_packet(topic, label, 20_000).into_answer();
+        driver.send_packet([peer], &Packet { is_background: true, ..packet });
+    }
+    driver.send_packet([0], &make_packet(Topic::Sync, 1, 4_000));
+    assert_eq!(driver.collect_labels(100), [1, 2, 3, 4]);
+}
+
+#[test]
 fn copies_leave_one_at_a_time_in_ring_order_at_the_ceiling() {
     let mut driver = Driver::new(5, 8);
     driver.send_packet([0, 1, 3, 4], &make_packet(Topic::Partials, 0, 200_000));

@@ -58,7 +58,7 @@ fn the_tolerated_delay_and_loss_do_not_throttle_the_customer_s_load() {
 
 #[test]
 fn a_loaded_bare_quorum_in_distant_sites_tolerates_delay_loss_and_skew() {
-    let text = include_str!("../../../scenarios/known-issues/delay-and-loss.toml");
+    let text = include_str!("../../../scenarios/regressions/delay-and-loss.toml");
     let mut scenario = Scenario::from_toml(text).unwrap();
     (scenario.network.sites, scenario.network.site_rtt_ms) = (5, 200);
     let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };

@@ -7,6 +7,8 @@ use slotfin_types::{Bitfield, NodeIndex, PeerPenalties, Timing, Topic, UnixMs};
 
 use crate::message::Request;
 
+/// The size that a request for an empty or a small part counts toward a window.
+pub(super) const MIN_PART_BYTES: u64 = 16 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 1 << 20;
 /// Fills 400 Mbit/s at a round trip of 160 ms, and is half of the transport's quota for a peer.
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
@@ -14,10 +16,28 @@ const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const INITIAL_LATENCY_MS: u64 = 75;
 const MAX_EXPIRED_COUNT: usize = 32;
 
+/// The order in which a peer sends its answers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Import,
+    Sync,
+    Backfill,
+}
+
+impl Urgency {
+    pub fn from_topic(topic: Topic) -> Self {
+        if topic == Topic::Sync { Self::Sync } else { Self::Import }
+    }
+
+    pub fn to_topic(self) -> Topic {
+        if self == Self::Import { Topic::Blocks } else { Topic::Sync }
+    }
+}
+
 /// A request that is not answered.
 pub(super) struct OpenRequest {
     pub request: Request,
-    pub topic: Topic,
+    pub urgency: Urgency,
     pub byte_count: u64,
     pub send_time: u64,
     /// `byte_count` and the bytes that were requested ahead of it.
@@ -36,6 +56,8 @@ struct Window {
     answered_send_time: u64,
     /// When the peer expects its queued answers to have left.
     backlog_end_time: u64,
+    /// Until this time, the peer takes back its redirects.
+    spare_end_time: u64,
     /// Earlier requests went to a previous session.
     session_start_time: u64,
 }
@@ -52,6 +74,7 @@ impl Window {
             answer_time: 0,
             answered_send_time: 0,
             backlog_end_time: 0,
+            spare_end_time: 0,
             session_start_time: 0,
         }
     }
@@ -135,6 +158,15 @@ impl PeerTable {
         let open = take_request(&mut window.open_requests)
             .or_else(|| take_request(&mut window.expired_requests));
         let Some(OpenRequest { byte_count, send_time, .. }) = open else { return };
+        // A small answer overtakes queued data, and then shows nothing about its latency.
+        if byte_count <= MIN_PART_BYTES
+            && window
+                .open_requests
+                .iter()
+                .any(|open| open.send_time < send_time && open.byte_count > MIN_PART_BYTES)
+        {
+            return;
+        }
         (window.answer_time, window.answered_send_time) = (now, send_time);
         window.latency_ms = now.abs_diff(send_time);
         window.limit_bytes = match window.latency_ms <= timing.download_target_latency_ms() {
@@ -155,6 +187,16 @@ impl PeerTable {
         if let Some(window) = self.windows.get_mut(&peer) {
             window.backlog_end_time = self.clock_ms.saturating_add(backlog_ms);
         }
+    }
+
+    pub fn record_spare_uplink(&mut self, timing: Timing, peer: NodeIndex) {
+        if let Some(window) = self.windows.get_mut(&peer) {
+            window.spare_end_time = self.clock_ms + timing.redirect_retry_ms();
+        }
+    }
+
+    pub(super) fn has_spare_uplink(&self, peer: NodeIndex) -> bool {
+        self.clock_ms < self.get_window(peer).spare_end_time
     }
 
     pub fn expire_requests(&mut self, now: UnixMs, timing: Timing) {
@@ -197,17 +239,24 @@ impl PeerTable {
         self.penalties.is_penalized(now, peer)
     }
 
-    /// The requested bytes that `peer` sends before a further answer of `topic`.
-    pub(super) fn count_queued_bytes(&self, peer: NodeIndex, topic: Topic) -> u64 {
+    /// The requested bytes that `peer` sends before a further answer of `urgency`.
+    pub(super) fn count_queued_bytes(&self, peer: NodeIndex, urgency: Urgency) -> u64 {
         let requests = self.get_window(peer).open_requests.iter();
-        let earlier = requests.filter(|open| topic == Topic::Sync || open.topic == topic);
+        let earlier = requests.filter(|open| open.urgency <= urgency);
         earlier.map(|open| open.byte_count).sum()
     }
 
     /// An idle peer always has capacity for one request.
-    pub(super) fn has_capacity(&self, peer: NodeIndex, topic: Topic, byte_count: u64) -> bool {
-        let queued_bytes = self.count_queued_bytes(peer, topic);
+    pub(super) fn has_capacity(&self, peer: NodeIndex, urgency: Urgency, byte_count: u64) -> bool {
+        let queued_bytes = self.count_queued_bytes(peer, urgency);
         queued_bytes == 0 || queued_bytes + byte_count <= self.get_window(peer).limit_bytes
+    }
+
+    /// Whether a small request fits the window of `peer` if large ones do not count.
+    pub(super) fn has_small_capacity(&self, peer: NodeIndex) -> bool {
+        let window = self.get_window(peer);
+        let small = window.open_requests.iter().filter(|open| open.byte_count <= MIN_PART_BYTES);
+        (small.count() as u64) < (window.limit_bytes / MIN_PART_BYTES).max(1)
     }
 
     pub(super) fn has_timed_out(

@@ -5,9 +5,9 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use slotfin_ledger::{DifferencePart, DifferenceVerifier, Snapshot, StateDifference, VerifiedPart};
-use slotfin_types::{Height, NodeIndex, Topic};
+use slotfin_types::{Height, NodeIndex};
 
-use super::{HeaderChain, transfer::Transfer};
+use super::{HeaderChain, peers::Urgency, transfer::Transfer};
 use crate::{
     context::Context,
     job::Task,
@@ -46,7 +46,12 @@ struct Attempt {
 impl StateDownload {
     /// Accepts a state at one of `heights`. All balances are downloaded only if they take at most
     /// `max_balance_bytes`.
-    pub fn new(base: Snapshot, heights: RangeInclusive<Height>, max_balance_bytes: u64) -> Self {
+    pub fn new(
+        base: Snapshot,
+        heights: RangeInclusive<Height>,
+        max_balance_bytes: u64,
+        holders: Vec<NodeIndex>,
+    ) -> Self {
         let ((min_height, max_height), part) =
             (heights.into_inner(), DifferencePart::for_summary(&base));
         let summary_request = StateRequest {
@@ -56,7 +61,7 @@ impl StateDownload {
             slice: Default::default(),
             accepts_all_balances: 8 * u64::from(part.base_account_count) <= max_balance_bytes,
         };
-        let transfer = Transfer::with_one_part(Vec::new());
+        let transfer = Transfer::with_one_part(holders);
         Self { base, summary_request, min_height, transfer, attempt: None, failed_attempt_count: 0 }
     }
 
@@ -112,7 +117,7 @@ impl StateDownload {
             self.summary_request.min_height = self.min_height;
             self.transfer = Transfer::with_one_part(Vec::new());
         }
-        self.transfer.send_requests(context, Topic::Sync, |index| {
+        self.transfer.send_requests(context, Urgency::Sync, |index| {
             let request = self.attempt.as_ref().map(|attempt| attempt.requests[index as usize]);
             Request::State(request.unwrap_or(self.summary_request))
         });

@@ -3,9 +3,9 @@
 //! a wrong answer excludes a peer until all have failed. A part that a busy holder has redirected is
 //! requested from the named peer until that peer has it.
 
-use slotfin_types::{Bitfield, NodeIndex, Topic, UnixMs};
+use slotfin_types::{Bitfield, NodeIndex, UnixMs};
 
-use super::peers::OpenRequest;
+use super::peers::{MIN_PART_BYTES, OpenRequest, Urgency};
 use crate::{
     context::Context,
     message::{Redirect, Request},
@@ -13,8 +13,6 @@ use crate::{
 
 /// A pass takes no new peers once this many have failed.
 const MAX_PEERS_PER_PASS: usize = 16;
-/// The size that a request for an empty or a small part counts toward a window.
-const MIN_PART_BYTES: u64 = 16 << 10;
 /// The largest number of peers that are asked for one part at a time.
 const MAX_COPY_COUNT: usize = 3;
 
@@ -37,6 +35,7 @@ struct PartRedirect {
     holder: NodeIndex,
     peer: NodeIndex,
     retry_time: u64,
+    overdue_time: u64,
     end_time: u64,
 }
 
@@ -58,6 +57,8 @@ pub(super) struct Transfer {
     /// The time and the number of received parts at the start or at the last recheck.
     last_recheck: Option<(u64, u32)>,
     has_rechecked: bool,
+    /// See [`Self::with_one_part`].
+    is_small: bool,
 }
 
 impl Transfer {
@@ -76,12 +77,14 @@ impl Transfer {
             redirects: Vec::new(),
             last_recheck: None,
             has_rechecked: false,
+            is_small: false,
         }
     }
 
-    /// A transfer of one small part.
+    /// A transfer of one small part. It tells which large parts are needed, so it does not wait for them,
+    /// and is requested from the `holders` first.
     pub fn with_one_part(holders: Vec<NodeIndex>) -> Self {
-        Self::new(holders, 1, 0)
+        Self { is_small: true, ..Self::new(holders, 1, 0) }
     }
 
     /// Adds nodes that probably hold the data, best first.
@@ -187,6 +190,7 @@ impl Transfer {
             holder: sender,
             peer,
             retry_time: now,
+            overdue_time: now + context.get_timing().download_target_latency_ms(),
             end_time,
         });
     }
@@ -198,15 +202,27 @@ impl Transfer {
             .filter(move |redirect| redirect.index == index && now < redirect.end_time)
     }
 
-    fn has_redirected(&self, context: &Context, holder: NodeIndex, index: u32) -> bool {
-        self.iter_redirects(context, index).any(|redirect| redirect.holder == holder)
+    fn has_redirected(
+        &self,
+        context: &Context,
+        holder: NodeIndex,
+        urgency: Urgency,
+        index: u32,
+    ) -> bool {
+        // An offer of the holder ends only the redirects to a peer that has proved slow.
+        let has_offer = urgency != Urgency::Backfill && context.peers.has_spare_uplink(holder);
+        let is_ended = |redirect: &PartRedirect| {
+            has_offer && redirect.overdue_time <= context.peers.get_clock_ms()
+        };
+        self.iter_redirects(context, index)
+            .any(|redirect| redirect.holder == holder && !is_ended(redirect))
     }
 
     /// Handles timeouts, and sends `create_request(index)` for each part that is due.
     pub fn send_requests(
         &mut self,
         context: &mut Context,
-        topic: Topic,
+        urgency: Urgency,
         create_request: impl Fn(u32) -> Request,
     ) {
         if self.is_complete() {
@@ -214,7 +230,7 @@ impl Transfer {
         }
         self.expire_requests(context);
         self.recheck_peers(context);
-        let candidates = self.list_candidates_of_pass(context, topic);
+        let candidates = self.list_candidates_of_pass(context, urgency);
         let mut requested_parts = self.received_parts.clone();
         self.requests.iter().for_each(|request| _ = requested_parts.insert(request.index as usize));
         for index in (0..self.part_count).filter(|index| !requested_parts.contains(*index as usize))
@@ -225,19 +241,27 @@ impl Transfer {
             let others = candidates
                 .iter()
                 .copied()
-                .filter(|peer| !self.has_redirected(context, *peer, index));
-            let available = (due_redirects.map(|redirect| redirect.peer).chain(others))
-                .filter(|peer| peers.has_capacity(*peer, topic, self.part_bytes));
-            let peer = match available.min_by_key(|peer| peers.count_queued_bytes(*peer, topic)) {
+                .filter(|peer| !self.has_redirected(context, *peer, urgency, index));
+            let available = (due_redirects.map(|redirect| redirect.peer).chain(others)).filter(
+                |peer| match self.is_small {
+                    true => peers.has_small_capacity(*peer),
+                    false => peers.has_capacity(*peer, urgency, self.part_bytes),
+                },
+            );
+            let get_rank = |peer: &NodeIndex| {
+                let may_lack_part = self.is_small && !self.holders.contains(peer);
+                (may_lack_part, peers.count_queued_bytes(*peer, urgency))
+            };
+            let peer = match available.min_by_key(get_rank) {
                 Some(peer) => peer,
                 None if self.redirects.iter().any(|redirect| redirect.index >= index) => continue,
                 None => break,
             };
-            self.send_request(context, peer, topic, index, create_request(index));
+            self.send_request(context, peer, urgency, index, create_request(index));
         }
         for peer in candidates {
-            if let Some(index) = self.find_overdue_part(context, peer, topic) {
-                self.send_request(context, peer, topic, index, create_request(index));
+            if let Some(index) = self.find_overdue_part(context, peer, urgency) {
+                self.send_request(context, peer, urgency, index, create_request(index));
             }
         }
     }
@@ -246,12 +270,12 @@ impl Transfer {
         &mut self,
         context: &mut Context,
         peer: NodeIndex,
-        topic: Topic,
+        urgency: Urgency,
         index: u32,
         request: Request,
     ) {
         let (send_time, byte_count) = (context.peers.get_clock_ms(), self.part_bytes);
-        let queued_bytes = context.peers.count_queued_bytes(peer, topic) + byte_count;
+        let queued_bytes = context.peers.count_queued_bytes(peer, urgency) + byte_count;
         self.requests.push(PartRequest { index, peer, send_time, queued_bytes });
         for redirect in self
             .redirects
@@ -265,16 +289,21 @@ impl Transfer {
         }
         context.peers.record_request(
             peer,
-            OpenRequest { request, topic, byte_count, send_time, queued_bytes },
+            OpenRequest { request, urgency, byte_count, send_time, queued_bytes },
         );
         tracing::trace!(%peer, ?request, "requested a part");
-        context.send_request(peer, topic, request);
+        context.send_request(peer, urgency.to_topic(), request);
     }
 
     /// The part that `peer` should send as well. Only an idle peer is asked, so these copies stop
     /// by themselves on a full link.
-    fn find_overdue_part(&self, context: &Context, peer: NodeIndex, topic: Topic) -> Option<u32> {
-        if context.peers.count_queued_bytes(peer, topic) > 0 {
+    fn find_overdue_part(
+        &self,
+        context: &Context,
+        peer: NodeIndex,
+        urgency: Urgency,
+    ) -> Option<u32> {
+        if context.peers.count_queued_bytes(peer, urgency) > 0 {
             return None;
         }
         let hedge_ms = context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
@@ -284,7 +313,7 @@ impl Transfer {
             let mut copies = self.requests.iter().filter(|request| request.index == *index);
             copies.clone().count() < MAX_COPY_COUNT
                 && copies.all(is_overdue)
-                && !self.has_redirected(context, peer, *index)
+                && !self.has_redirected(context, peer, urgency, *index)
         })
     }
 
@@ -318,14 +347,14 @@ impl Transfer {
 
     /// Ends a pass in which every peer has failed. The next starts at once if there was progress,
     /// and otherwise after a back-off.
-    fn list_candidates_of_pass(&mut self, context: &Context, topic: Topic) -> Vec<NodeIndex> {
+    fn list_candidates_of_pass(&mut self, context: &Context, urgency: Urgency) -> Vec<NodeIndex> {
         if let Some(start) = self.backoff_start {
             let backoff_ms = context.get_timing().download_backoff_ms(self.failed_pass_count);
             if !context.has_elapsed(start, backoff_ms) {
                 return Vec::new();
             }
         } else {
-            let candidates = self.list_candidates(context, topic);
+            let candidates = self.list_candidates(context, urgency);
             if !candidates.is_empty() || !self.requests.is_empty() {
                 return candidates;
             }
@@ -341,12 +370,12 @@ impl Transfer {
         }
         (self.asked_peers, self.failed_peers, self.has_progress_in_pass, self.backoff_start) =
             Default::default();
-        self.list_candidates(context, topic)
+        self.list_candidates(context, urgency)
     }
 
     /// The peers of the best class that has any: those already asked, then the least busy.
     /// Any peer may hold finalized data, but usually only the holders have a current block.
-    fn list_candidates(&self, context: &Context, topic: Topic) -> Vec<NodeIndex> {
+    fn list_candidates(&self, context: &Context, urgency: Urgency) -> Vec<NodeIndex> {
         let peers = &context.peers;
         let is_usable = |peer: &NodeIndex| {
             !self.failed_peers.contains(peer)
@@ -355,7 +384,7 @@ impl Transfer {
         let asked_peers = self.asked_peers.iter().copied().filter(is_usable);
         let mut candidates = Vec::new();
         for (includes_others, includes_penalized) in
-            [(topic == Topic::Sync || self.has_rechecked, false), (true, false), (true, true)]
+            [(urgency != Urgency::Import || self.has_rechecked, false), (true, false), (true, true)]
         {
             let others = peers.iter_reachable().take_while(|_| includes_others);
             let new_peers = peers.iter_holders(&self.holders).chain(others).filter(is_usable);
@@ -374,7 +403,7 @@ impl Transfer {
             }
         }
         candidates.sort_by_cached_key(|peer| {
-            (!self.asked_peers.contains(peer), peers.count_queued_bytes(*peer, topic))
+            (!self.asked_peers.contains(peer), peers.count_queued_bytes(*peer, urgency))
         });
         candidates
     }

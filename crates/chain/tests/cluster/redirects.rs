@@ -7,14 +7,14 @@ use slotfin_types::{ChainCommand, NodeIndex};
 
 use crate::{
     harness::Cluster,
-    node::Behavior,
+    node::{Behavior, Node},
     wire::{STATE_SELECTOR, get_selector, is_state_request},
 };
 
 const NODE_COUNT: usize = 16;
 
-/// Returns the time until every honest node has synced, and the bytes that the holder sent.
-fn sync_from_one_holder(seed: u64, faulty_nodes: &[(usize, Behavior)]) -> (u64, usize) {
+/// Returns the times until every honest node has finalized and has all blocks, and the bytes that the holder sent.
+fn sync_from_one_holder(seed: u64, faulty_nodes: &[(usize, Behavior)]) -> ([u64; 2], usize) {
     let mut cluster = Cluster::new(seed, NODE_COUNT);
     cluster.max_amount = 1;
     cluster.nodes[0].partition = 1;
@@ -32,22 +32,27 @@ fn sync_from_one_holder(seed: u64, faulty_nodes: &[(usize, Behavior)]) -> (u64, 
     let is_honest = |index: &usize| cluster.nodes[*index].behavior == Behavior::Honest;
     let (honest_nodes, start_time) =
         (Vec::from_iter((1..NODE_COUNT).filter(is_honest)), cluster.now);
-    while !honest_nodes.iter().all(|index| cluster.nodes[*index].has_finalized(checkpoint)) {
-        assert!(cluster.now < start_time + 300_000, "the sync did not end");
-        cluster.run_for(100);
-    }
+    let mut wait_until = |is_done: &dyn Fn(&Node) -> bool| {
+        while !honest_nodes.iter().all(|index| is_done(&cluster.nodes[*index])) {
+            assert!(cluster.now < start_time + 300_000, "the sync did not end");
+            cluster.run_for(100);
+        }
+        cluster.now - start_time
+    };
+    let finality_ms = wait_until(&|node| node.has_finalized(checkpoint));
+    let history_ms = wait_until(&|node| node.get_view().get_progress().missing_block_count == 0);
     cluster.assert_same_history(NODE_COUNT - 1, 0);
-    (cluster.now - start_time, cluster.nodes[0].sent_bytes)
+    ([finality_ms, history_ms], cluster.nodes[0].sent_bytes)
 }
 
 /// The holder alone needs 23 s to send the 3.8 MB to each of 15 nodes.
 #[test]
 fn syncing_nodes_serve_each_other() {
     for seed in 1..=3 {
-        let (duration_ms, sent_bytes) = sync_from_one_holder(seed, &[]);
+        let ([finality_ms, history_ms], sent_bytes) = sync_from_one_holder(seed, &[]);
         assert!(
-            duration_ms < 6_000 && sent_bytes < 8_000_000,
-            "{duration_ms} ms, {sent_bytes} bytes"
+            finality_ms < 4_000 && history_ms < 8_000 && sent_bytes < 8_000_000,
+            "{finality_ms} ms, {history_ms} ms, {sent_bytes} bytes"
         );
     }
 }
@@ -55,7 +60,7 @@ fn syncing_nodes_serve_each_other() {
 #[test]
 fn redirects_to_nodes_that_forge_parts_cost_less_than_serving_everybody() {
     let faulty_nodes = [1, 2, 3, 4, 5].map(|index| (index, Behavior::Corrupting));
-    let (duration_ms, _) = sync_from_one_holder(1, &faulty_nodes);
+    let ([_, duration_ms], _) = sync_from_one_holder(1, &faulty_nodes);
     assert!(duration_ms < 23_000, "{duration_ms} ms");
 }
 

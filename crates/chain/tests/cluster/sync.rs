@@ -90,8 +90,10 @@ fn falls_back_to_blocks_when_the_only_snapshot_holder_stops_midway() {
     cluster.restart_node(0);
     cluster.wipe_node(2);
     cluster.send_finalize(2, checkpoint);
-    // Node 0 serves the headers, so the first packet of node 1 is chunk 0.
-    while cluster.nodes[1].sent_packet_count == 0 {
+    // Only node 1 can have sent the summary.
+    while cluster.nodes[2].get_view().get_progress().sync != SyncStage::Snapshot
+        || cluster.nodes[2].get_view().get_progress().completed_count == 0
+    {
         assert!(!cluster.nodes[2].has_finalized(checkpoint));
         cluster.run_for(1);
     }

@@ -34,6 +34,7 @@ pub struct BodyRequest {
     pub height: Height,
     pub part_index: u32,
     pub includes_proof: bool,
+    pub is_backfill: bool,
 }
 
 #[derive(Encode, Decode, Default)]

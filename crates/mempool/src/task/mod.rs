@@ -61,7 +61,12 @@ pub(crate) enum TaskKind {
     /// Verifies the undecided payments, and reads their accounts again.
     Verify(Box<EpochParameters>, Vec<Request>),
     Receive(BatchGroup),
-    Serve(NodeIndex, Slot, Vec<Arc<SealedBatch>>),
+    Serve {
+        peer: NodeIndex,
+        slot: Slot,
+        batches: Vec<Arc<SealedBatch>>,
+        is_background: bool,
+    },
     StateScan(Box<StateScan>),
 }
 
@@ -89,7 +94,7 @@ impl PoolTask {
             TaskKind::Prepare(..) | TaskKind::Verify(..) => TaskClass::Submissions,
             TaskKind::Receive(BatchGroup { is_excess: true, .. }) => TaskClass::ExcessBatches,
             TaskKind::Receive(_) => TaskClass::Batches,
-            TaskKind::Serve(..) | TaskKind::StateScan(_) => TaskClass::Upkeep,
+            TaskKind::Serve { .. } | TaskKind::StateScan(_) => TaskClass::Upkeep,
         }
     }
 
@@ -104,7 +109,7 @@ impl PoolTask {
                 size.signature_count = requests.iter().map(Request::count_undecided).sum();
             }
             TaskKind::Receive(group) => size = group.compute_size(),
-            TaskKind::Serve(.., batches) => {
+            TaskKind::Serve { batches, .. } => {
                 size.scanned_count = batches.iter().map(|batch| batch.payments.len()).sum();
             }
             TaskKind::StateScan(scan) => {
@@ -130,7 +135,7 @@ impl PoolTask {
                 is_excess: group.is_excess,
                 verdicts: group.check_batches(shared),
             },
-            TaskKind::Serve(peer, slot, batches) => {
+            TaskKind::Serve { peer, slot, batches, is_background } => {
                 let mut payment_count = 0;
                 let groups = batches.split_inclusive(|batch| {
                     payment_count += batch.payments.len();
@@ -138,7 +143,10 @@ impl PoolTask {
                     payment_count *= usize::from(!is_full);
                     is_full
                 });
-                let packets = groups.map(|group| encode_sealed_batches(slot, false, group));
+                let packets = groups.map(|group| slotfin_types::Packet {
+                    is_background,
+                    ..encode_sealed_batches(slot, false, group)
+                });
                 ResultKind::Served(
                     packets.map(|packet| Outgoing::to_node(peer, packet.into_answer())).collect(),
                 )

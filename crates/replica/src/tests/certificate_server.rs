@@ -83,10 +83,10 @@ fn a_voter_of_a_recent_round_is_sent_only_the_pieces_that_it_lacks() {
 }
 
 #[test]
-fn the_pulls_of_one_slot_are_served_from_the_next_index_on() {
+fn members_are_served_first_and_within_a_slot_from_the_next_index_on() {
     let (mut context, mut server) = (create_context(), CertificateServer::default());
     let locks = create_lock_tracker(&context, Some(create_certificate(18, Hash([1; 32])).1));
-    for (peer, delay_ms) in [(3, 0), (2, 100), (1, Timing::DEFAULT.slot_ms())] {
+    for (peer, delay_ms) in [(99, 0), (3, 0), (2, 100), (1, Timing::DEFAULT.slot_ms())] {
         advance_time(&mut context, delay_ms);
         server.queue_pull(&context, NodeIndex(peer), create_progress(0).into());
     }
@@ -95,5 +95,5 @@ fn the_pulls_of_one_slot_are_served_from_the_next_index_on() {
         ReplicaOutput::Send(outgoing) => Some(outgoing.recipients[0].0),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(recipients), [2, 3, 1]);
+    assert_eq!(Vec::from_iter(recipients), [2, 3, 1, 99]);
 }

@@ -1,10 +1,10 @@
-//! Paused nodes return during a burst, on slow uplinks.
+//! Nodes outside the quorum catch up with a burst, on slow uplinks.
 
 use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::Scenario;
 
-use crate::harness::read_scenario;
+use crate::harness::{check_seeds, read_scenario};
 
 const SEED_COUNT: u64 = 12;
 
@@ -18,4 +18,16 @@ fn a_slow_sync_does_not_advance_by_one_block_for_each_state() {
     };
     let lags: Vec<u64> = (1..=SEED_COUNT).into_par_iter().map(measure_lag).collect();
     assert!(lags.iter().sum::<u64>() < 16 * SEED_COUNT, "the clock lags are {lags:?}");
+    let late_count = lags.iter().filter(|lag| **lag > 3).count();
+    assert!(late_count <= lags.len() / 3, "the clock lags are {lags:?}");
+}
+
+#[test]
+fn a_sync_that_large_blocks_overtake_ends_in_time() {
+    check_seeds(&read_scenario("regressions/overtaken-sync"), &Options::default(), 4);
+}
+
+#[test]
+fn slow_nodes_admit_no_more_than_their_relay_uploads() {
+    check_seeds(&read_scenario("regressions/relay-is-a-quorum"), &Options::default(), 4);
 }

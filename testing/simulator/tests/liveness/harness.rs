@@ -5,7 +5,7 @@ use std::{num::NonZeroU32, path::Path};
 use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::{
-    check::ViolationKind,
+    check::{Violation, ViolationKind},
     scenario::{FaultKind, Scenario},
 };
 
@@ -16,6 +16,8 @@ const KNOWN_ISSUE_SEED_COUNT: u64 = 255;
 /// Who exceeds the lag limit: every honest node, or at least one.
 pub const NETWORK: &str = "the network";
 pub const NODE: &str = "a node";
+/// For a scenario whose rare failures differ: an overdue payment counts too.
+pub const NODE_OR_PAYMENT: &str = "a node or a payment";
 
 pub fn format_fault(at_s: f64, duration_s: f64, target: &str, keys: &str) -> String {
     format!("{{ at_s = {at_s}, duration_s = {duration_s}, target = '{target}', {keys} }}")
@@ -83,7 +85,10 @@ pub fn check_trigger(
             .filter(|violation| violation.kind == ViolationKind::Lag)
             .map(|violation| violation.message.starts_with(NETWORK))
             .max();
-        if is_network_lagging < Some(subject == NETWORK) {
+        let is_overdue = |violation: &Violation| violation.kind == ViolationKind::OverduePayment;
+        let has_overdue_payment =
+            subject == NODE_OR_PAYMENT && report.violations.iter().any(is_overdue);
+        if is_network_lagging < Some(subject == NETWORK) && !has_overdue_payment {
             return None;
         }
         let mut options = options.clone();

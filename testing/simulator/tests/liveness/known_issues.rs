@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::{FaultKind, Scenario};
 
-use crate::harness::{NETWORK, NODE, check_trigger, read_scenario};
+use crate::harness::{NETWORK, NODE, NODE_OR_PAYMENT, check_trigger, read_scenario};
 
 fn check_file(
     name: &str,
@@ -41,9 +41,9 @@ fn known_issue_a_node_catches_up_with_a_burst_on_slow_uplinks() {
 }
 
 #[test]
-#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
+#[should_panic(expected = "a node or a payment exceeds the lag limit only with the trigger")]
 fn known_issue_a_bare_quorum_finalizes_under_a_flood() {
-    check_file("proposal-overload", NODE, &Options::default(), remove_byzantine_faults);
+    check_file("proposal-overload", NODE_OR_PAYMENT, &Options::default(), remove_byzantine_faults);
 }
 
 #[test]
@@ -53,9 +53,9 @@ fn known_issue_finality_continues_while_the_quorum_needs_slow_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_beside_conflicting_batches_on_slow_uplinks() {
-    check_file("conflicting-batches", NETWORK, &Options::default(), remove_byzantine_faults);
+    check_file("conflicting-batches", NODE, &Options::default(), remove_byzantine_faults);
 }
 
 #[test]
@@ -65,22 +65,10 @@ fn known_issue_finality_continues_beside_false_pre_votes_and_skew() {
 }
 
 #[test]
-#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
-fn known_issue_a_burst_at_a_handover_on_slow_uplinks_is_finalized_in_time() {
-    check_file("burst-at-handover", NODE, &Options::default(), remove_uplink_limits);
-}
-
-#[test]
 #[should_panic(expected = "a root proof missed the merge interval")]
 fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
     let text = "name = 'busy-nodes'\nseed = 1\nduration_s = 16\nload = [{ tps = 3000 }]";
     let report = simulate_scenario(&Scenario::from_toml(text).unwrap(), &create_one_core_options());
     let slots = report.unwrap().summary.slots;
     assert_eq!(slots.root_by_deadline, slots.total, "a root proof missed the merge interval");
-}
-
-#[test]
-#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
-fn known_issue_a_large_host_proves_its_votes_in_time_after_an_outage() {
-    check_file("slow-local-proving", NODE, &Options::default(), remove_uplink_limits);
 }

@@ -49,7 +49,7 @@ fn a_bare_quorum_of_4096_validators_finalizes_with_the_tolerated_delay_and_loss(
 
 #[test]
 fn a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew() {
-    check_seeds(&read_scenario("known-issues/delay-and-loss"), &create_scaled_options(500), 2);
+    check_seeds(&read_scenario("regressions/delay-and-loss"), &create_scaled_options(500), 2);
 }
 
 #[test]
