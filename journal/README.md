@@ -20,6 +20,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [leases-with-floors](leases-with-floors.md): why no two processes of a node sign in conflict, without any clock.
 - [replica-structure](replica-structure.md): vote rounds, the pacer and the control plane as parts of the replica.
 - [digests](digests.md): rows of collectors for pre-votes and lock reports, and silent hosts after a cut.
+- [stored-lock-and-activation-models](stored-lock-and-activation-models.md): models of the stored lock, on the real storage code, and of the activation of a version; two faults found.
 - [protocol-versions](protocol-versions.md): one version for rules, wire and data, and when it is activated.
 - [slow-disks](slow-disks.md): why a group commit cannot fix fsyncs of 2 s, and the saved lock as a watermark.
 - [pacemaker](pacemaker.md): why rounds that advance by progress do not keep the lag limit.
@@ -71,12 +72,14 @@ One entry for each design decision: the problem, the options with their figures,
 - [transactions](transactions.md): entries that identify themselves, one table of records, and what the design missed.
 - [transactions-in-the-pool](transactions-in-the-pool.md): one unit for payments and transactions, and where it met the pool's rules.
 - [missing-batches](missing-batches.md): blocks that name payments which voters lack.
+- [distributors](distributors.md): why the block after a cut was validated late, and who serves its missing batches.
 - [pool-thread-many-origins](pool-thread-many-origins.md): cheaper passes over thousands of tiny batches.
 - [payment-cpu](payment-cpu.md): the CPU time of a batched payment, and why fat LTO was rejected.
 - [account-index-growth](account-index-growth.md): growing the index of accounts by shards, without a pause.
 - [history-encoding](history-encoding.md): account indexes in blocks, the intake log and snapshots.
 - [old-look-ups](old-look-ups.md): the status of an old id without opening each block.
 - [incremental-backups](incremental-backups.md): updating a backup with only what is new.
+- [archives](archives.md): self-contained files that end with a proof; why keys are in full and snapshots are left out.
 
 ## Node and clients
 
@@ -103,6 +106,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [stop-check](stop-check.md): checks before a stop or a change that look at sessions.
 - [audit-log-by-default](audit-log-by-default.md): rollback detection without a setting.
 - [coded-datagrams](coded-datagrams.md): six transports under loss, and why TCP stays beside coded datagrams.
+- [address-records](address-records.md): signed address records, pulled only for members without a session.
+- [packets-of-a-large-fleet](packets-of-a-large-fleet.md): what one node of 1,000 sends, and each cut.
+- [balances-and-key-commands](balances-and-key-commands.md): which state an export trusts; hung commands and their output.
 - [api-tls](api-tls.md): TLS in the node, and its memory and stalls.
 - [payrolls-on-lanes](payrolls-on-lanes.md): a lane in place of the payroll's log, and signing hours apart.
 
@@ -138,7 +144,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [lease-tests](lease-tests.md): model-run tests of the leases on real processes: no fork, one halt and one wrong diagnosis.
 - [runbook-tests](runbook-tests.md): the runbook followed by a model on slow links: status failover, payroll paths, and acceptance beside an unready node.
 - [review-watermarks-digests-datagrams](review-watermarks-digests-datagrams.md): a model's review of three mechanisms, and of changed tests.
-- [real-fleets](real-fleets.md): 256 real nodes through a cut, and why 1,000 did not start.
+- [real-fleets](real-fleets.md): 256 real nodes through a cut, and two failed runs of 1,000.
+- [national-load](national-load.md): 100 million wallets at 100,000 payments a second, and what limited the overload.
+- [fault-tests-of-lanes-and-history](fault-tests-of-lanes-and-history.md): model-run fault tests of lanes, backups and lossy links; three ways to pay again.
 - [history-upgrade-tests](history-upgrade-tests.md): model-run tests of history, backups, upgrades and TLS, which found two data losses.
 - [transaction-tests](transaction-tests.md): model-run tests of transactions and payrolls under faults.
 - [simulated-forks](simulated-forks.md): making the simulator find forks.

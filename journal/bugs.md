@@ -51,7 +51,7 @@ have their own index.
 - [The dashboard misled its users during faults, and lost their look-ups](bug-dashboard-misleads-during-faults.md)
 - [The dashboard reported a stall for an observer's wrong clock](bug-dashboard-observer-clock.md)
 - [The vote deadline split a pre-vote that was about to agree](bug-deadline-splits-vote.md)
-- [Open: a deferred change leaves every submission undecided](bug-deferred-change-blocks-acknowledgements.md)
+- [A deferred change left every submission undecided](bug-deferred-change-blocks-acknowledgements.md)
 - [Tolerated delay and loss stalled finality](bug-delay-and-loss-stall-finality.md)
 - [`devnet --peer-port` was silently ignored](bug-devnet-ignores-peer-port.md)
 - [A dropped directory lock stayed held by a child process](bug-directory-lock-inherited.md)
