@@ -55,6 +55,15 @@ The earlier build in these runs is the same program with `max_protocol_version =
 
 **Between two real commits,** 23796ab (limited to version 5) and 3c34ffd, which adds [address records](address-records.md): 4 processes on 4 cores, 256 validators, 2 million wallets and 3,000 tx/s, in one run. Two nodes were upgraded and rolled back, all were upgraded, and version 6 was activated. The lag was 1, all 450,000 payments were finalized with a p99 of 6.95 s, and every slot had a block. Sessions ended only with the kills.
 
+The customer's size (16 nodes, 4,096 validators, 3,000 tx/s) then ran on a quiet machine of 32 cores, three times each and alternately. It was `rolling-upgrade.toml` shortened to 96 s, with four nodes restarting at once in each of eight steps.
+
+| From 23796ab to | p99 in ms | Lag | Payments finalized in each run |
+|---|---|--:|---|
+| itself, with version 6 | 5,820, 5,820, 5,642 | 1 | all 288,000 |
+| 3c34ffd | 5,635, 5,750, 5,742 | 1 | all 288,000 |
+
+So a mixed network costs nothing measurable. The file itself, which restarts 16 nodes one by one, has run only in the simulator.
+
 ## Not covered
 
 - Relays cannot filter an optional message, so it must be sent directly.
