@@ -14,11 +14,15 @@ use crate::{
 const NODE_COUNT: usize = 16;
 
 /// Returns the times until every honest node has finalized and has all blocks, and the bytes that the holder sent.
-fn sync_from_one_holder(seed: u64, faulty_nodes: &[(usize, Behavior)]) -> ([u64; 2], usize) {
+fn sync_from_one_holder(
+    seed: u64,
+    block_count: u64,
+    faulty_nodes: &[(usize, Behavior)],
+) -> ([u64; 2], usize) {
     let mut cluster = Cluster::new(seed, NODE_COUNT);
     cluster.max_amount = 1;
     cluster.nodes[0].partition = 1;
-    let checkpoint = cluster.finalize_slots(3, 8_000);
+    let checkpoint = cluster.finalize_slots(block_count, 24_000 / block_count as usize);
     cluster.nodes[0].partition = 0;
     for (index, behavior) in faulty_nodes {
         cluster.nodes[*index].behavior = *behavior;
@@ -49,9 +53,21 @@ fn sync_from_one_holder(seed: u64, faulty_nodes: &[(usize, Behavior)]) -> ([u64;
 #[test]
 fn syncing_nodes_serve_each_other() {
     for seed in 1..=3 {
-        let ([finality_ms, history_ms], sent_bytes) = sync_from_one_holder(seed, &[]);
+        let ([_, duration_ms], sent_bytes) = sync_from_one_holder(seed, 1, &[]);
         assert!(
-            finality_ms < 4_000 && history_ms < 8_000 && sent_bytes < 8_000_000,
+            duration_ms < 6_000 && sent_bytes < 8_000_000,
+            "{duration_ms} ms, {sent_bytes} bytes"
+        );
+    }
+}
+
+/// Of three blocks, a state skips two, which backfill then fetches.
+#[test]
+fn nodes_serve_each_other_a_state_and_then_the_skipped_blocks() {
+    for seed in 1..=3 {
+        let ([finality_ms, history_ms], sent_bytes) = sync_from_one_holder(seed, 3, &[]);
+        assert!(
+            finality_ms < 4_000 && history_ms < 7_000 && sent_bytes < 8_000_000,
             "{finality_ms} ms, {history_ms} ms, {sent_bytes} bytes"
         );
     }
@@ -60,7 +76,7 @@ fn syncing_nodes_serve_each_other() {
 #[test]
 fn redirects_to_nodes_that_forge_parts_cost_less_than_serving_everybody() {
     let faulty_nodes = [1, 2, 3, 4, 5].map(|index| (index, Behavior::Corrupting));
-    let ([_, duration_ms], _) = sync_from_one_holder(1, &faulty_nodes);
+    let ([_, duration_ms], _) = sync_from_one_holder(1, 3, &faulty_nodes);
     assert!(duration_ms < 23_000, "{duration_ms} ms");
 }
 
