@@ -1,5 +1,6 @@
 //! Measures the thread of one pool in a network of 1,000 origins, whose batches hold a few payments.
-//! Tasks are left out, because they run on other threads.
+//! Tasks are left out, because they run on other threads. It also measures one attempt to import a
+//! block whose batches are incomplete.
 
 #![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
 
@@ -13,7 +14,7 @@ use fixture::{SLOT_MS, TestChain, TestNode, create_payment};
 use rand::distr::{Distribution as _, weighted::WeightedIndex};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_mempool::{PoolInput, PoolOutput, PoolTime};
+use slotfin_mempool::{PoolInput, PoolOutput, PoolTime, Resolution};
 use slotfin_types::{NodeIndex, Outgoing, Slot, Topic};
 
 /// The allocator of the node.
@@ -81,11 +82,10 @@ fn generate_batches(chain: &TestChain, tps: u64) -> Vec<Vec<PoolInput>> {
     }))
 }
 
-fn measure_pool(tps: u64) {
-    let chain = TestChain::new(NODE_COUNT, WALLET_COUNT, 1 << 20);
+fn measure_pool(chain: &TestChain, tps: u64, steps: Vec<Vec<PoolInput>>) {
     let (mut node, mut reports, mut block) = (chain.start_node(0, 0), Vec::new(), None);
     let (mut total, mut batch_count, mut cache) = (Duration::ZERO, 0, vec![0; EVICTED_BYTES]);
-    for (now, mut inputs) in (0..).step_by(STEP_MS as usize).zip(generate_batches(&chain, tps)) {
+    for (now, mut inputs) in (0..).step_by(STEP_MS as usize).zip(steps) {
         if now % SLOT_MS == 0 && now > 0 {
             let (slot, parent_root) = (Slot(now / SLOT_MS), node.get_tip_root());
             block =
@@ -113,9 +113,52 @@ fn measure_pool(tps: u64) {
     }
     let slot_count = SLOT_COUNT - 2;
     let (duration, batch_count) = (total / slot_count as u32, batch_count / slot_count);
-    println!("{tps} payments a second: {batch_count} batches and {duration:.0?} in a slot");
+    println!("{tps} payments a second: {batch_count} batches and {duration:.1?} in a slot");
+}
+
+/// The chain repeats such an attempt at each of its inputs, and at least every 25 ms. The voter lacks
+/// the batches of one origin in `origin_step`.
+fn measure_import_attempt(chain: &TestChain, steps: &[Vec<PoolInput>], origin_step: u32) {
+    let [mut proposer, mut voter] = [NODE_COUNT, origin_step].map(|origin_step| {
+        let node = chain.start_node(0, 0);
+        for (now, inputs) in (0..SLOT_MS).step_by(STEP_MS as usize).zip(steps) {
+            let packets = inputs.iter().filter_map(|input| match input {
+                PoolInput::Packet(sender, packet) if !sender.0.is_multiple_of(origin_step) => {
+                    Some(PoolInput::Packet(*sender, packet.clone()))
+                }
+                _ => None,
+            });
+            run_step(&node, now, packets.collect());
+        }
+        node
+    });
+    let (now, (built, manifest)) = (SLOT_MS, proposer.build_on_tip(1));
+    let attempts = (0..20).map(|_| {
+        let (header, start) = (&built.block.header, Instant::now());
+        let resolution = voter.port.resolve_manifest(now, header, &manifest);
+        let Resolution::Missing { ranges, .. } = resolution else { panic!("no batch is missing") };
+        let missing_count: usize = ranges.iter().map(|range| range.batch_count()).sum();
+        let chain_duration = start.elapsed();
+        voter.port.request_batches(header, ranges);
+        let events = std::iter::from_fn(|| voter.port.poll_event()).map(PoolInput::Block).collect();
+        (chain_duration, run_step(&voter, now, events).0, missing_count)
+    });
+    let attempt =
+        attempts.min_by_key(|(chain_duration, pool_duration, _)| *chain_duration + *pool_duration);
+    let (chain_duration, pool_duration, missing_count) = attempt.unwrap();
+    println!(
+        "{} payments, {missing_count} batches missing: chain {chain_duration:.1?}, pool {pool_duration:.1?}",
+        built.block.header.payment_count
+    );
 }
 
 fn main() {
-    [3_000, 9_000].into_iter().for_each(measure_pool);
+    let chain = TestChain::new(NODE_COUNT, WALLET_COUNT, 1 << 20);
+    for tps in [3_000, 9_000] {
+        let steps = generate_batches(&chain, tps);
+        for origin_step in [50, 2] {
+            measure_import_attempt(&chain, &steps, origin_step);
+        }
+        measure_pool(&chain, tps, steps);
+    }
 }
