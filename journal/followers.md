@@ -44,13 +44,14 @@ the machine was saturated, the load generator fell behind, and the largest delay
   The prefetch checks no payment signatures, like a sync: the block is visible only with its proof.
 - In the burst, the second hop took about 110 ms longer than the first. The first follower answered its 12,000 waits before any new
   request, the second follower's included. Since 2ab842ae the two routes do not yield, and a proof is reported when its write starts.
-@@RESULT
+
 ## Found by a tester
 
 | Fault | Cause | Fix |
 |---|---|---|
 | One lying upstream took a follower to 1.2 to 1.7 GiB | 64 open answers of up to 64 MiB each | Padding is not stored, and one upstream's answers share 24 MiB. |
-@@LATE
+| Beside an upstream that answered 14 s late, blocks were up to 14 s late | One slow answer penalized the good upstream for 30 s, and the chain asks a penalized peer only after all others have failed. Three late ones also used up the copies of a request. | A follower asks any idle upstream while the others are busy or 250 ms late. Extending only the copies to them was not enough: a late upstream with a full window was sent no request to copy. Members keep their rule, since they have many peers and scarce uplinks. |
+
 It found nothing with 65,000 fuzzed requests, 45 runs on bit-flipped answers, wrong clocks, replayed reports, rolled-back
 directories, pruned upstreams and kills.
 

@@ -15,6 +15,14 @@ use crate::{
 const MAX_PEERS_PER_PASS: usize = 16;
 /// The largest number of peers that are asked for one part at a time.
 const MAX_COPY_COUNT: usize = 3;
+/// On a follower, a peer's earlier late answer delays a copy by at most this long.
+const MAX_FOLLOWER_HEDGE_MS: u64 = 250;
+
+/// Whether the peers are a follower's upstreams, whose indexes follow its own.
+fn has_upstreams(context: &Context) -> bool {
+    context.node == NodeIndex::OBSERVER
+        && context.peers.iter_reachable().all(|peer| peer > context.node)
+}
 
 struct PartRequest {
     index: u32,
@@ -230,7 +238,9 @@ impl Transfer {
         }
         self.expire_requests(context);
         self.recheck_peers(context);
-        let candidates = self.list_candidates_of_pass(context, urgency);
+        let mut candidates = self.list_candidates_of_pass(context, urgency);
+        let reserves = self.list_reserves(context, &candidates);
+        candidates.extend(&reserves);
         let mut requested_parts = self.received_parts.clone();
         self.requests.iter().for_each(|request| _ = requested_parts.insert(request.index as usize));
         for index in (0..self.part_count).filter(|index| !requested_parts.contains(*index as usize))
@@ -250,7 +260,7 @@ impl Transfer {
             );
             let get_rank = |peer: &NodeIndex| {
                 let may_lack_part = self.is_small && !self.holders.contains(peer);
-                (may_lack_part, peers.count_queued_bytes(*peer, urgency))
+                (reserves.contains(peer), may_lack_part, peers.count_queued_bytes(*peer, urgency))
             };
             let peer = match available.min_by_key(get_rank) {
                 Some(peer) => peer,
@@ -258,6 +268,9 @@ impl Transfer {
                 None => break,
             };
             self.send_request(context, peer, urgency, index, create_request(index));
+        }
+        if has_upstreams(context) {
+            candidates.sort_by_key(|peer| context.peers.get_latency_ms(*peer));
         }
         for peer in candidates {
             if let Some(index) = self.find_overdue_part(context, peer, urgency) {
@@ -295,6 +308,17 @@ impl Transfer {
         context.send_request(peer, urgency.to_topic(), request);
     }
 
+    /// The upstreams of a follower that are asked while `candidates` are busy or overdue. All but one
+    /// may be faulty, and a penalty, which one late answer earns, must not exclude that one.
+    fn list_reserves(&self, context: &Context, candidates: &[NodeIndex]) -> Vec<NodeIndex> {
+        if !has_upstreams(context) || self.backoff_start.is_some() {
+            return Vec::new();
+        }
+        let is_reserve =
+            |peer: &NodeIndex| !candidates.contains(peer) && !self.failed_peers.contains(peer);
+        context.peers.iter_reachable().filter(is_reserve).collect()
+    }
+
     /// The part that `peer` should send as well. Only an idle peer is asked, so these copies stop
     /// by themselves on a full link.
     fn find_overdue_part(
@@ -306,12 +330,17 @@ impl Transfer {
         if context.peers.count_queued_bytes(peer, urgency) > 0 {
             return None;
         }
-        let hedge_ms = context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
+        let mut hedge_ms =
+            context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
+        let mut max_copy_count = MAX_COPY_COUNT;
+        if has_upstreams(context) {
+            (hedge_ms, max_copy_count) = (hedge_ms.min(MAX_FOLLOWER_HEDGE_MS), MAX_PEERS_PER_PASS);
+        }
         let is_overdue = |request: &PartRequest| request.get_age_ms(context) >= hedge_ms;
         let overdue = self.requests.iter().take_while(|request| is_overdue(request));
         overdue.map(|request| request.index).find(|index| {
             let mut copies = self.requests.iter().filter(|request| request.index == *index);
-            copies.clone().count() < MAX_COPY_COUNT
+            copies.clone().count() < max_copy_count
                 && copies.all(is_overdue)
                 && !self.has_redirected(context, peer, urgency, *index)
         })
@@ -322,7 +351,7 @@ impl Transfer {
         let current = (context.peers.get_clock_ms(), self.get_received_count());
         let (time, received_count) = *self.last_recheck.get_or_insert(current);
         if current.0 >= time + context.get_timing().download_recheck_ms()
-            && current.1 > received_count
+            && (current.1 > received_count || has_upstreams(context) && !self.requests.is_empty())
         {
             (self.last_recheck, self.has_rechecked) = (Some(current), true);
             self.failed_peers.retain(|peer| context.peers.is_penalized(context.now, *peer));

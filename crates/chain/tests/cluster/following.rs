@@ -232,6 +232,26 @@ fn a_follower_gets_a_block_while_its_upstream_is_writing_the_proof() {
 }
 
 #[test]
+fn each_late_upstream_delays_a_block_by_at_most_250_ms_beside_a_good_one_that_was_late_once() {
+    for late_count in [1, 3, 6] {
+        let mut cluster = Cluster::new(1, 1);
+        let mut follower = Follower::from_indexes(&cluster, &vec![0; late_count + 1]);
+        for height in 1..=30 {
+            follower.delays_ms = vec![14_000; late_count];
+            follower.delays_ms.push(if height == 10 { 2_000 } else { 50 });
+            cluster.finalize_slot(0, 20);
+            let timeout_ms = 250 * (late_count as u64 + 1);
+            follower.run_for(&cluster, timeout_ms);
+            assert!(
+                height == 10 || follower.get_height() == Height(height),
+                "{late_count}, {height}"
+            );
+            follower.run_for(&cluster, SLOT_MS - timeout_ms);
+        }
+    }
+}
+
+#[test]
 fn followers_sync_across_a_handover_by_blocks_or_by_a_state_and_after_a_restart() {
     for create_node in [Node::default, create_state_syncing_node] {
         let mut cluster = Cluster::new(1, 1);
