@@ -9,7 +9,7 @@ use crate::{
     support::{assert_output, run_json_command, wait_for_value, wait_until},
 };
 
-fn start_follower(network: &TestNetwork, name: &str, upstreams: &[&str]) -> NodeProcess {
+pub fn start_follower(network: &TestNetwork, name: &str, upstreams: &[&str]) -> NodeProcess {
     network.start_command(name, "true", &[&["follow", "--data-dir", name], upstreams].concat())
 }
 

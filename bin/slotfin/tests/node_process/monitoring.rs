@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::{
+    followers::start_follower,
     harness::{NodeProcess, TestNetwork},
     support::wait_until,
 };
@@ -52,9 +53,16 @@ fn a_node_reports_that_no_peer_has_its_missing_blocks() {
 fn metrics_cover_the_disk_the_peers_and_every_alert() {
     let network = TestNetwork::create_files(2);
     let nodes = network.start_ready_nodes(2);
-    let url = format!("http://{}/metrics", nodes[0].api_address);
     let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-    let text = client.get(url).send().unwrap().text().unwrap();
+    let fetch_metrics = |process: &NodeProcess| {
+        client
+            .get(format!("http://{}/metrics", process.api_address))
+            .send()
+            .unwrap()
+            .text()
+            .unwrap()
+    };
+    let text = fetch_metrics(&nodes[0]);
     let get_value = |series: &str| -> f64 {
         let value = text.lines().find_map(|line| line.strip_prefix(series));
         value.unwrap_or_else(|| panic!("{series} is missing")).trim().parse().unwrap()
@@ -67,9 +75,14 @@ fn metrics_cover_the_disk_the_peers_and_every_alert() {
     assert!(get_value(r#"slotfin_peer_round_trip_seconds{peer="1"}"#) >= 0.0);
     assert_eq!(get_value("slotfin_first_retained_height"), 0.0);
 
+    network.write_file("checkpoint.json", "[]");
+    let follower = start_follower(&network, "follower", &[&nodes[0].api_address]);
+    follower.wait_until_ready();
+    let follower_text = fetch_metrics(&follower);
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("slotfin_")) {
+        let text = if name.starts_with("slotfin_upstream_") { &follower_text } else { &text };
         assert!(text.contains(&format!("\n{name}")), "an alert uses the unknown metric {name}");
     }
 }
