@@ -43,7 +43,7 @@ the machine was saturated, the load generator fell behind, and the largest delay
 - A prefetch starts from an unverified header. An upstream whose proof then fails never starts another, so it wastes one block's work once.
   The prefetch checks no payment signatures, like a sync: the block is visible only with its proof.
 - In the burst, the second hop took about 110 ms longer than the first. The first follower answered its 12,000 waits before any new
-  request, the second follower's included. Since 2ab842ae the two routes do not yield, and a proof is reported when its write starts.
+  request, the second follower's included. Since 2ab842ae the two routes do not yield, and a proof is reported when its write starts. That is not measured yet, so the target is still missed in a burst.
 
 ## Found by a tester
 
@@ -60,4 +60,5 @@ directories, pruned upstreams and kills.
 - No run had a network between follower and upstream. A hop then adds at least 1.5 round trips, and the transfer of 2.5 MB of proof and 1.8 MB of block.
 - The last blocks are not paced, so many followers of one validator compete with its votes, as many readers of `/v1/blocks` do.
 - A follower whose upstreams have all lost the headers above its tip waits, where a node accepts a quorum's word that they are gone.
+- An upstream that refuses states and omits the blocks' own proofs makes a new follower hold its whole sync in memory, unless a good one is beside it.
 - A slow clock together with upstreams that all delay their proofs by as much cannot be detected.
