@@ -140,3 +140,35 @@ fn a_sync_is_stalled_only_while_no_peer_serves_it() {
     cluster.run_for(4 * SLOT_MS);
     assert!(!cluster.nodes[1].has_finalized(checkpoint) && !view.get_progress().is_stalled);
 }
+
+/// Sync finalizes only at attached proofs, which their sender may omit. 32 blocks are its window.
+#[test]
+#[should_panic(expected = "unfinalized blocks in memory")]
+fn known_issue_a_sync_without_attached_proofs_holds_all_its_blocks_in_memory() {
+    let count_held_blocks = |has_proofs: bool| {
+        let mut cluster = Cluster::new(1, 2);
+        cluster.nodes[1].process = None;
+        let checkpoint = cluster.finalize_slots(100, 5);
+        cluster.nodes[1].config.snapshot_interval_blocks = None;
+        cluster.restart_node(1);
+        cluster.packet_filter = Some(Box::new(move |_, _, packet| match get_selector(packet) {
+            Some(BODY_SELECTOR) => {
+                let mut part = decode_message::<BodyPart>(packet);
+                part.proof.take_if(|_| !has_proofs);
+                packet.body = encode_message(BODY_SELECTOR, &part).body;
+                // The sync stops before its target, whose proof would finalize all blocks.
+                part.request.height <= Height(80)
+            }
+            selector => selector != Some(STATE_SELECTOR),
+        }));
+        cluster.send_finalize(1, checkpoint);
+        cluster.run_for(2 * SLOT_MS);
+        let view = cluster.nodes[1].get_view();
+        let block_count = view.get_progress().unfinalized_block_count;
+        assert_eq!(view.get_tip().height + block_count, Height(80));
+        block_count
+    };
+    assert_eq!(count_held_blocks(true), 0);
+    let block_count = count_held_blocks(false);
+    assert!(block_count <= 32, "{block_count} unfinalized blocks in memory");
+}
