@@ -46,8 +46,8 @@ and their APIs are private.
 **Against the protocol itself.** The first seeded test compared two statements of one rule. The second runs 4 to 10 simulated
 nodes, disconnects each pair with a probability of up to 0.4, takes the verdict from the replicas' views, stops the node, and
 looks for finality 12 to 36 s later. Of 200 seeds, 98 stops were allowed, and the chain went on after each. It halted after 101 of the
-102 refused ones. The other (seed 192) was not traced. The likely cause is that a node signs while it reaches a quorum, even if some
-of that quorum sign nothing. The rule stays as it is, because it errs only toward a refusal. CI runs 24 seeds.
+102 refused ones. In the other (seed 192, ten nodes), node 4 reaches exactly a quorum, which includes node 5. That one reaches none and signs
+nothing, so the check removes node 4, and then all others. But node 4 needs only the sessions to sign. The rule stays as it is, because it errs only toward a refusal. CI runs 24 seeds, in which the verdict must be exact.
 
 **Missed votes.** An operator also needs to know who fails at times. Certificates cannot tell: a node stops verifying at a quorum,
 so up to a third of honest signers are absent from each. `slotfin_peer_missed_votes_total` counts missing pre-votes instead, in slots in which

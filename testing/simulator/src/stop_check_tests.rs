@@ -51,12 +51,12 @@ fn run_stop(seed: u64) -> (bool, bool) {
     (may_stop, last_round > first_round)
 }
 
-/// Of the first 200 seeds, one has a refused stop that the chain survives.
+/// The check is conservative if a node's quorum includes a peer that signs nothing, as in seed 192.
 #[test]
-fn the_stop_check_refuses_the_stops_that_halt_the_chain_and_hardly_any_other() {
+fn the_stop_check_refuses_exactly_the_stops_that_halt_the_chain() {
     let results: Vec<_> = (0..24).into_par_iter().map(run_stop).collect();
     let count_results = |expected| results.iter().filter(|result| **result == expected).count();
     assert_eq!(count_results((true, false)), 0, "{results:?}");
-    assert!(count_results((false, true)) <= 1, "{results:?}");
+    assert_eq!(count_results((false, true)), 0, "{results:?}");
     assert!(count_results((true, true)) >= 6 && count_results((false, false)) >= 6, "{results:?}");
 }

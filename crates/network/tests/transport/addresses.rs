@@ -99,6 +99,8 @@ fn a_reloaded_record_connects_despite_silent_foreign_and_repeated_addresses() {
         [silent_listener.local_addr().unwrap(), nodes[0].address, nodes[1].address];
     let mut settings = create_settings(&[silent, foreign, live]);
     settings.advertised.push(live.to_string());
+    // Node 2 may hold the empty record, which only a later one replaces.
+    nodes[1].clock_ms.store(1_000, Ordering::Relaxed);
     nodes[1].network.set_address_settings(settings).unwrap();
     wait_until(|| {
         nodes[2].send_packet(1, &make_packet(Topic::Blocks, 0, 8));
@@ -113,7 +115,8 @@ fn start_with_one_record(
     let (mut nodes, listener) = (Vec::new(), bind_listener());
     listener.set_nonblocking(true).unwrap();
     let address = listener.local_addr().unwrap();
-    nodes.push(start_node((0, 3), &[], |_| {}));
+    // Otherwise node 0 would dial `listener` after a lost session.
+    nodes.push(start_node((0, 3), &[], |setup| setup.address_settings.private_networks.clear()));
     nodes.push(start_node((1, 3), &nodes, |setup| {
         setup.address_settings = create_settings(&[address])
     }));
@@ -128,7 +131,7 @@ fn start_with_one_record(
 #[test]
 fn a_name_that_resolves_to_loopback_is_dialed_only_with_an_allowance() {
     let (nodes, listener) = start_with_one_record(|settings| settings.private_networks.clear());
-    // Longer than the dialer's back-off. Node 0 has a session, so it does not dial.
+    // Longer than the dialer's back-off.
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert!(listener.accept().is_err());
     nodes[2].network.set_address_settings(create_settings(&[])).unwrap();
@@ -143,8 +146,11 @@ fn a_record_from_the_future_does_not_block_a_later_one() {
     let settings = create_settings(&[dead_listener.local_addr().unwrap()]);
     nodes[1].network.set_address_settings(settings).unwrap();
     wait_until(|| count_peers(&nodes[0]) == 2);
-    nodes[1].clock_ms.store(1, Ordering::Relaxed);
+    // Node 2 requests the record several times meanwhile.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     nodes[1].network.set_address_settings(create_settings(&[nodes[1].address])).unwrap();
+    // Later than the empty record, which node 2 may hold.
+    nodes[1].clock_ms.store(1_000, Ordering::Relaxed);
     wait_for_mesh(&nodes);
 }
 
