@@ -13,12 +13,22 @@ pub(crate) fn rebuild_handover(
 ) -> Result<bool, ChainError> {
     let spec = epochs.get_sets().get_latest();
     let height = find_last_height(reader, spec.epoch, spec.get_anchor_header().height);
+    if !has_change(reader, height) {
+        return Ok(false);
+    }
     let (Ok(block), Some(proof)) = (reader.read_block(height), reader.read_own_proof(height))
     else {
         return Ok(false);
     };
     let next_spec = epochs.end_epoch(&block, &proof)?;
     Ok(next_spec.is_some_and(|spec| epochs.get_sets().append_spec(spec)))
+}
+
+/// Reads only the last leaf: before the state is loaded, each key of a block costs a disk read.
+fn has_change(reader: &ChainReader, height: Height) -> bool {
+    let leaf_count = reader.read_header(height).map_or(0, |header| header.payment_count as usize);
+    let last_leaf = reader.read_unverified_part(height, leaf_count.saturating_sub(1)..leaf_count);
+    last_leaf.is_ok_and(|part| part.change.is_some())
 }
 
 /// The highest height, from `low` on, whose nearest finality proof is not of an epoch after `epoch`.

@@ -43,6 +43,29 @@ fn restores_the_chain_and_the_lock_without_peers() {
 }
 
 #[test]
+fn a_start_does_not_read_the_keys_of_its_blocks_one_by_one() {
+    const PAYMENT_COUNT: usize = 1_000;
+    let mut cluster = Cluster::with_block_size(1, 2, 4_096);
+    cluster.finalize_slots(2, 1);
+    let tip = cluster.finalize_slot(0, PAYMENT_COUNT);
+    cluster.submit_payments(0, PAYMENT_COUNT, VALID_SIGNATURE);
+    cluster.run_for(SLOT_MS);
+    let (header, _) = cluster.build_block(0, cluster.get_slot(), tip.root);
+    let lock = Checkpoint { round: header.slot.to_vote_round(), root: header.compute_root() };
+    cluster.send_lock(0, lock);
+    cluster.run_for(50);
+
+    cluster.nodes[0].disk.lose_power(1);
+    cluster.restart_node(0);
+    let restored = &cluster.nodes[0].process.as_ref().unwrap().restored;
+    assert_eq!(restored.unfinalized_headers, [header]);
+    let payment_counts = [restored.finalized_header, header].map(|header| header.payment_count);
+    assert_eq!(payment_counts, [PAYMENT_COUNT as u32; 2]);
+    let read_count = cluster.nodes[0].disk.get_read_count();
+    assert!(read_count < PAYMENT_COUNT as u64, "{read_count} reads");
+}
+
+#[test]
 fn staggers_snapshots_across_nodes() {
     let mut cluster = Cluster::new(2, 4);
     cluster.finalize_slots(SNAPSHOT_INTERVAL_BLOCKS, 1);

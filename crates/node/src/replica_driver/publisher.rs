@@ -93,12 +93,11 @@ impl Publisher {
 }
 
 pub(crate) fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus> {
-    let (_, stored) = ChainStore::open(directory)?;
+    let (store, stored) = ChainStore::open_deferred(directory)?;
     let round = stored.finality.map_or(Round(0), |finality| finality.checkpoint.round);
     let finalized = Checkpoint { round, root: stored.finalized_header.compute_root() };
     let justified = stored.lock.map_or(finalized, |lock| lock.checkpoint.max(finalized));
-    let mut headers = stored.unfinalized_blocks.iter().map(|block| block.header);
-    let lock_header = headers.find(|header| header.compute_root() == justified.root);
+    let lock_header = store.find_staged_header(&justified.root);
     Ok(ReplicaStatus {
         sync_state: SyncState::Recovering,
         signing_blocker: Some(SigningBlocker::Recovering),

@@ -16,8 +16,16 @@ use crate::{
     error::tolerate_data_loss,
 };
 
-/// The header of an intact staged file, and its block unless that names unknown accounts.
+/// The header of an intact staged file, and its block if that was decoded.
 pub(super) type StagedBlock = (BlockHeader, Option<Arc<Block>>);
+
+/// How far the bodies of unfinalized blocks are read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StagedBodies {
+    /// Only their checksums, which need no account key.
+    Verified,
+    Decoded,
+}
 
 /// Completes interrupted finalizations, removes torn files and dead forks, and returns the staged
 /// descendants of `tip`, parents first. Those that name unknown accounts are kept only as long as the
@@ -25,6 +33,7 @@ pub(super) type StagedBlock = (BlockHeader, Option<Arc<Block>>);
 pub(super) fn recover_staged_blocks(
     directory: &DataDirectory,
     tip: &BlockHeader,
+    bodies: StagedBodies,
 ) -> Result<Vec<StagedBlock>> {
     let disk = &*directory.disk;
     let mut headers = read_staged_headers(disk)?;
@@ -34,7 +43,7 @@ pub(super) fn recover_staged_blocks(
     for header in lower.iter().rev() {
         let root = header.compute_root();
         if find_finalized_root(disk, tip, header)? == Some(root)
-            && load_block(directory, &root)?.is_some()
+            && load_block(directory, &root, StagedBodies::Decoded)?.is_some()
         {
             move_to_segment(disk, &root, header.height)?;
         } else {
@@ -45,8 +54,10 @@ pub(super) fn recover_staged_blocks(
     for header in upper {
         let root = header.compute_root();
         if linked_roots.contains(&header.parent_root)
-            && let Some(block) = load_block(directory, &root)?
-            && (block.is_some() || directory.account_keys.get_state_height().is_none())
+            && let Some(block) = load_block(directory, &root, bodies)?
+            && (block.is_some()
+                || bodies == StagedBodies::Verified
+                || directory.account_keys.get_state_height().is_none())
         {
             linked_roots.insert(root);
             blocks.push((*header, block.map(Arc::new)));
@@ -89,11 +100,19 @@ fn find_finalized_root(
 }
 
 /// Reads a staged block and makes its file complete and durable, because the process may have
-/// ended before the file's fsync. Returns `None` if it is torn, and `Some(None)` if it names unknown accounts.
-fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Option<Block>>> {
+/// ended before the file's fsync. Returns `None` if it is torn, and `Some(None)` if it is not decoded or
+/// names unknown accounts.
+fn load_block(
+    directory: &DataDirectory,
+    root: &Hash,
+    bodies: StagedBodies,
+) -> Result<Option<Option<Block>>> {
     let file = BlockFile::open(&*directory.disk, &format_staged_path(root), OpenMode::Update);
     tolerate_data_loss(file.and_then(|file| {
         file.file.rewrite_and_sync()?;
+        if bodies == StagedBodies::Verified {
+            return file.verify_body().map(|()| None);
+        }
         let is_incomplete = file.file.get_length()? < file.summary.get_proof_offset();
         match file.rebuild_index(directory) {
             Err(StorageError::UnknownAccounts(_)) => file.verify_body().map(|()| None),
