@@ -28,6 +28,7 @@ use self::{
 };
 use crate::{
     Clock,
+    accounts_file::{AccountsCheck, load_genesis_state},
     backend::{self, BackendContext, LoadedState, Role},
     chain_driver,
     descriptors::fit_connection_limits,
@@ -78,10 +79,11 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     let budget = config.memory.divide_budget();
     config.api.memory_bytes = budget.http_bytes + budget.pool_bytes;
     fit_connection_limits(&mut config.api, urls.len(), urls.len() * SOCKETS_PER_UPSTREAM)?;
-    chain_driver::check_accounts_file(&config.accounts_file, &spec)?;
+    let disk = Arc::new(RealDisk::new(&config.data_dir));
+    let accounts_check = AccountsCheck::start_check(&config.accounts_file, &spec, &*disk)?;
     let listeners = bind_api_listeners(&config.api)?;
     let certificate = listeners.tls.as_ref().map(|(_, certificate)| certificate.clone());
-    let locked = LockedDirectory::open(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
+    let locked = LockedDirectory::open(disk, &spec)?;
     let sets = load_sets(&spec, Some(&config.checkpoint_file), &locked)?;
     locked.bind_to_node(None)?;
     locked.check_layout()?;
@@ -116,12 +118,12 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     // A block counts only with its finality proof, which covers its signatures as it does in a sync.
     setup.verify_payments = Arc::new(|payments| vec![true; payments.len()]);
     let (seed, prover) = (setup.seed, setup.prover.clone());
-    let OpenedChain { chain, executor, view, pool, .. } = restore_chain(setup, || {
-        chain_driver::load_genesis_state(&config.accounts_file, &spec, seed)
-    })?;
+    let OpenedChain { chain, executor, view, pool, .. } =
+        restore_chain(setup, || load_genesis_state(&config.accounts_file, &spec, seed))?;
     if let Err(error) = directory.reserve_space() {
         tracing::warn!(%error, "cannot reserve disk space for the next start");
     }
+    accounts_check.finish_check(&directory)?;
     start_scrub(view.get_reader().clone())?;
     let inputs = crossbeam_channel::unbounded();
     let (sender, pool) = (inputs.0.clone(), pool.get_view());
