@@ -6,6 +6,6 @@
 
 **Fix.** Each start compares its hash with `accounts_hash`.
 
-**Cost.** A start reads the file: 80 MB for 2 million wallets.
+**Cost.** A start reads the file: 80 MB for 2 million wallets. At 100 million that took up to 12 s, so an unchanged file is [now hashed in the background](national-load.md#the-restart).
 
 **Test.** `foreign_files::a_wrong_accounts_file_is_refused_beside_a_snapshot`.

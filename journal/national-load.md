@@ -27,7 +27,7 @@ Commit 23796ab, one run of 420 s. Each node had a virtual machine of eight AMD E
 |---|---|---|
 | p99 up to 100,000 tx/s, before the crash | 6.40 s | 7 s |
 | p99 of the quarter with the crash | 5.96 s | 7 s |
-| Refused outside the 40 s of overload | 131,000 of 28.8 million | none |
+| Refused outside the 40 s of overload | none finally; 43,000 attempts before the crash | none |
 | Finalized at 300,000 offered | about 150,000 a second | 200,000 |
 | p99 of a refusal | 0.98 s | 1 s |
 | A killed node is ready after | up to 51 s | 10 slots |
@@ -44,10 +44,71 @@ Commit 23796ab, one run of 420 s. Each node had a virtual machine of eight AMD E
 | Batch log and block store | 411 | 842 | 1,056 |
 | The machine is busy | 31% | 44% | 50% |
 
-What the records show:
+The checker needed 8 minutes for the verdict. It derives every wallet's key on all cores, and then replays the chain on one. That is unchanged, and was not profiled.
 
-- **The cores are not the limit of the overload.** The busiest uplink reached its 1,000 Mbit/s, and blocks that were proposed later than 300 ms into the slot held 300,000 to 600,000 payments.
-- **Late proposals cut blocks at 100,000 tx/s too.** Four slots whose proposal left after 300 ms held about 290,000 payments instead of 400,000, and the rest waited a slot.
-- **A restart took 39 s on the slowest node:** 12 s before it opened the chain, and 27 s to load the state of genesis and replay 76 blocks, because it had written no snapshot yet. Its catch-up took 5 s.
-- **That node fell behind in the overload,** and then followed by state differences. Its peers excluded it for a late proof.
-- The checker needed 8 minutes for the verdict, mostly on one core.
+There was no second run. What follows comes from this run's records and from one machine, so **no change below is shown to make the scenario pass.** Its file is `scenarios/fleet/national.toml`.
+
+## The restart
+
+The four killed nodes started in 16, 24, 31 and 39 s. The slowest needed 12 s before it opened the chain, and 27 s for the chain.
+
+**The first guess was wrong:** that the 27 s were the load of genesis and the replay of 10 million payments, so that snapshots should be more frequent. The machine's CPU samples show three phases. For about 12 s one thread ran, at first with as much user time as a hash of 4 GB needs. For about 12 s more one thread ran, almost only in the kernel or waiting for the disk. Only the last 14 s used several cores. The fastest node had no such waits, so its files were probably still in the page cache.
+
+`strace` on a restart with 5 million wallets and blocks of 80,000 payments showed 476,000 reads of the key table, of one key each, before the state was loaded. Blocks name accounts by index, and without a state each key is a random read of a table of 3.6 GB at 100 million wallets.
+
+| Cause | Change | Reads saved of 504,000 |
+|---|---|--:|
+| Each start read the whole tip block to see whether it ends an epoch. The killed nodes probably had no staged block, so this is the second phase. | It reads the last leaf. | 160,000 |
+| Each staged block was decoded twice: for the first status, and for the chain. | Its checksums are verified then, and it is decoded once the state is loaded. | 316,000 |
+| Each start hashed the accounts file, in reads of 8 KiB, also beside a snapshot. This is the first phase. | A start saves the file's inode, length and change time. While they are equal, it hashes the file in the background at 50 MiB/s. | 24,000 |
+
+That restart, without a snapshot and with 1 million payments to replay, after its files were evicted from the page cache. Three alternating runs on four cores of a busy machine; the new program is a development build, which is slower.
+
+| | 23796ab | With the changes |
+|---|---|---|
+| Until the node has started, s | 11.1, 10.5, 8.9 | 4.1, 4.2, 4.2 |
+| Read calls | 504,600 | 4,500 |
+| MB from the disk before the chain is opened | 396 | 16 |
+| MB from the disk in all | 501 | 321 |
+
+The roofline of that start is the accounts file and the blocks, 296 MB, each read once. The first start with a new accounts file still waits for its hash, and took 3.6 s with 4,650 reads, so nearly all of the gain here is from the keys. The stamp gains a whole read of the file where a snapshot exists: 3.6 to 12 s in the run.
+
+A wrong or rewritten accounts file still fails the start, because no program can set the change time. Corruption without a write is now found after the start; it logs an error and fails the next one. A load from genesis verifies the hash as before. Hashing only in the background would need no stamp, but a node would then start with a wrong file. The first version opened the file for its metadata, which consumed a FIFO, and a process test hung.
+
+**The snapshot interval is unchanged.** Without the two serial phases, the slowest node would have started in about 15 s, or 24 s if it still read the accounts file from the disk. But the interval grows with the state, to over 20 million payments at 100 million wallets, twice what these nodes replayed. A bound by time costs more than the 40 bytes for each payment that snapshots may write, unless they become differences. After a start, a node also compares both key tables with its state, 7.2 GB here, during its catch-up.
+
+**Tests.** `a_start_does_not_read_the_keys_of_its_blocks_one_by_one`, and those in `crates/node/src/accounts_file.rs`.
+
+## Refusals and small blocks at 100,000 tx/s
+
+**The 131,000 refusals outside the overload were a misreading.** That is the report's `refused` less `refused_above_capacity`. It also equals, to the last digit, the finalized and declined payments less the acknowledged ones. So these payments were not acknowledged, as after a 504, and were decided all the same.
+
+Nodes 0, 8, 10 and 12 did refuse 43,000 attempts as `overloaded` before the crash, and the retries succeeded. Most were at nodes 10 and 12, whose block limits had dipped.
+
+**The four blocks of about 290,000 had two causes.** Two were those of backups, which are halved after 300 ms by design. The other two, of nodes 12 and 10, equal what those nodes' previous block gave as their limit: 288,000 and 291,000, while the median node's was 860,000. The limit followed the last execution alone, and the hosts took up to 30% of a machine's time.
+
+Each rule was applied to the recorded times from a proposal to its validation, which approximate the executions:
+
+| The limit follows | Under 400,000 at 100,000 tx/s, of about 870 slots of a node | Mean limit in the overload |
+|---|--:|--:|
+| The last execution | 31 | 872,000 |
+| The median of three | 12 | 903,000 |
+| The median of five | 5 | 886,000 |
+| The fastest of two | 6 | 967,000 |
+| **The fastest of three** | 1 | 989,000 |
+
+A preemption only lengthens an execution, so the fastest of three was chosen. A node that has really become slow now lowers its limit two blocks later. The rules for slow writes and lost slots still act at once. The simulator has no such noise and shows no gain; its overload tests pass. `a_limit_above_the_default_needs_a_measured_execution` now needs three slow executions where it needed one.
+
+## The overload
+
+Ten blocks held 5.97 million payments, and about a million waited in the middle of the overload. So blocks set the rate, and admission followed them. The nodes' limits were then 354,000 to 763,000, against the 800,000 that the target needs. The means above are higher, because the slot before that sample was a slow one. Three things lowered them:
+
+1. **One slow execution,** as above. This is fixed.
+2. **Most proposers built slowly, probably because they had to select batches.** The three blocks of 719,000 to 899,000 were built at 0.2 to 0.4 µs for each payment, and the other seven at 0.6 to 0.85. If the candidates exceed a limit, `PoolPort::build_block` looks up every id and fills a hash set on one thread, without prefetching. Most of those proposals left after 300 ms, when backups build too. But one of the three fast blocks, of 762,615, was at its proposer's limit too, so the machines also differ. **Profile this next;** a fix changes no rule.
+3. **A slow write.** Node 2 proposed three of the ten blocks, two with exactly 590,721 payments. That is what the rule gives if the block of 899,374 took 1,827 ms to execute and save, and the limit does not grow while a block takes over 800 ms. Blocks of 800,000 may thus need faster writes too.
+
+The limit of 300 ms was not raised. Blocks that were voted on after 640 ms had their root proofs at 3,430 to 3,510 ms, so the slot has little time left.
+
+**The uplink is probably not the limit.** Most send windows had fallen from 262,144 to under 5,000, and the busiest uplink reached its 1,000 Mbit/s at its peak, but the pool stayed full. In the 16 slots before the crash, the busiest node sent 290 Mbit/s on average. A node received 150 to 170 bytes for each payment, so duplicates are few. The 15% higher peak than that of 353a9c9 is unexplained.
+
+Node 10, on the slowest machine, fell behind in the overload and followed by state differences. Those are the two violations of the lag limit, and nothing here addresses them.
