@@ -16,6 +16,7 @@ No run gave a wrong answer or lost data. The finds were of one kind: an untruste
 | `last_slot` in `archive.json` is wrong | `archive verify` passes, although look-ups of receipts select files by that field | |
 
 With the padding no longer buffered (a365054), the first run peaks at 55 to 60 MiB.
+Once a penalized upstream is asked too, one repetition of the second delays no block by over 0.9 s, except that of the 2 s answer.
 
 **Sync without proofs is open.** Sync limits the blocks in memory only while it writes, and it writes only at a proof that the sender
 may omit. 900,000 payments showed little (296 against 216 MiB), because the download window holds 524,288. Stopping at that limit would
