@@ -16,12 +16,22 @@ Each test with sockets, threads or clocks ran as its own process, many at once, 
 | Aimed freezes | Four freezes of up to 3 s, spread over the test's own duration. A test of 50 ms otherwise meets none. |
 | Slow `fsync` | A preloaded library delays 3% of the calls by 0.3 to 1.5 s, and 22% by up to 100 ms |
 
-RESULTS
+Failures in runs, before and after the fixes, without the runs that traced the first test below:
+
+| Tests | Busy | Freezes | Aimed freezes | Slow `fsync` |
+|---|---|---|---|---|
+| The crates with sockets or threads | 0 in 18,398 | 1 in 2,973 | 21 in 2,452 |  |
+| Tests on processes | 0 in 1,760 | 1 in 759 |  | 2 in 604 |
+| Quick scenarios | 0 in 21 | 0 in 53 |  | 0 in 23 |
+| Whole suites of `tests/` and `clients/` | 0 in 20 | 0 in 24 |  | 0 in 8 |
+| Files of TypeScript tests on mocks |  |  | 0 in 250 |  |
+
+A test on processes ran about 10 to 50 times, and a suite about 10 times. That is too few to show a rate of one in fifty for a whole run.
 
 ## The coded datagrams that never started
 
 `a_long_path_carries_datagrams_only_once_it_has_loss` failed 11 of 240 runs. **The first guess was wrong:** that the path's least round trip
-was stale, so that it counted as congested. A trace of each sample showed a queue of at most 12 ms. A second guess, a UDP port in use, was
+was stale, so that it counted as congested. Each failed run ended with a queue of at most 12 ms. A second guess, a UDP port in use, was
 wrong too: it failed in a network namespace of its own.
 
 In all 11, a node's estimate of its uplink had fallen from 1,000 to between 7 and 35 Mbit/s within 2 s of the onset of loss. Below 192 Mbit/s
