@@ -46,3 +46,50 @@ exceed a third at one time, for more than a slot in total. A unit test has that 
   syncing or on a slow uplink above a third. A longer fixed margin would keep most faults on the same
   nodes. Instead d30c255 skipped the targets that did not fit beside the nodes that were not yet `ready`.
   That was reverted: it changed the workload after a failure, and let a slow restart excuse itself.
+
+## The workload of a run
+
+- **Network.** 16 nodes, 4,096 validators and 2 million wallets. Stake and placement are Zipf
+  distributions with exponents from the seed.
+- **Load.** 3,000 payments a second, and 9,000 for 10 s of each minute, open-loop. Recipients and 30%
+  of senders are Zipf-distributed. 6% are duplicates, late repeats, double spends, payments to new
+  accounts, payments about to expire, or one of six invalid kinds. A first attempt goes to any node,
+  even one that is down, and is retried until the payment expires.
+- **Faults.** These overlap, together on less than a third of the stake of every epoch: kills, pauses of
+  up to 60 s, wipes, one-way and two-way partitions, uplinks of 2 to 25 Mbit/s, one of ten
+  [misbehaviors](../docs/network.md#fault-injection), and restores, by `slotfin restore` or of an unmarked copy
+  up to 60 s old. In 6 of every 15 slots, new targets are cut off for 100 to 950 ms. 60% of runs
+  add 4 to 24 s without a quorum: a partition, a pause, or a kill of all nodes. Each run caps every
+  uplink at 30 or 50 Mbit/s for 30 s, half of them while a wiped node returns. `--misbehavior flood` or
+  `conflicting_batches` replaces the drawn misbehaviors.
+- **Changes.** During the faults, the client follows the runbook with `slotfin change`. One change adds a
+  node and rotates another's keys, and a second removes a node. Both move stake, and half lower the block
+  limit to less than a burst. A batch of 1,000 payments arrives during each handover. A run of under
+  120 s does all this in one change.
+- **Reads.** Each node's stream, and about six statuses and random reads a second. At the end: every
+  block from every node; every payment's status from one node; from all nodes, every acknowledged
+  payment that moved no money, 2,000 others and the 100 hottest balances; the balances of 50,000
+  payments' accounts; every node's handovers; and receipts, also from each terminal block and its
+  neighbors.
+
+With `--nodes` above 32, batches pass through relays. With `--tps 50`, a
+small block limit is below the size of a batch.
+
+Latency runs from a payment's scheduled send, through retries and outages, to its event on the
+quorum's median node. A valid payment that is never finalized counts as infinite. A
+`max_send_delay_s` of more than a slot means that the client itself lacked CPU time.
+
+## Running it offline or on several machines
+
+It needs Linux with util-linux, Python 3.11 and `SLOTFIN_BIN` (default `target/release/slotfin`).
+Offline, put `tests/blackbox` and its `requirements.txt` packages on `PYTHONPATH` and run
+`python -m blackbox`. Runs use free loopback ports from 10,240 to 16,127, and can run side by side.
+
+At full size the nodes need about 24 cores, and the client 4 GB. To spread the nodes over machines,
+run this on the client, and on each host with `--host-index`. The checks correct for each host's clock offset, and
+a run fails if that changes by 50 ms at once, or if no round trip to the client is below 8 ms. Use a trusted network:
+the hosts fetch the run's keys from the client and upload their records, without authentication.
+
+```sh
+tests/blackbox/run.sh --seed 1234 --hosts a b c --client d:16300
+```

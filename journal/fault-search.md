@@ -32,3 +32,19 @@ The smallest failure, `scenarios/regressions/proposer-pauses.toml`, has three fa
 A run on 7 nodes takes 0.083 core-seconds on a loaded machine; the aim was 0.05. The profile is flat: the largest symbol is `memmove` at 6%, the simulator's own functions are 13%, and the checks and the workload 2%. A run handles about 24,000 messages of the real protocol, three quarters of them control messages, at 3.5 µs each. So the savings are in the size of a run: 7 slots, 4 payments a second, 16 wallets, a drain of 1 slot instead of 5, and 4 to 7 nodes in three seeds of four. Resuming from the unchanged prefix of a schedule could save about half, but needs a copy of every state machine.
 
 Random seeds with a `flood` took 5 to 9 core-seconds, because the payment scale followed the honest load alone. It now counts the flood.
+
+## The search space
+
+`slotfin simulate --search --seeds 0..500 --runs-per-seed 200` makes 100,000 runs. Each seed draws 4 to
+25 nodes on 2 to 5 sites, up to 300 ms apart in round-trip time, with 28 or 60 s of load. It then
+mutates a fault schedule, and keeps each mutation that does not lower the score: the verdict, then
+lag, then p99 and the number of late slots.
+
+| | |
+|---|---|
+| Faults | Kills, wipes, rollbacks, pauses, and one-way and two-way partitions |
+| Targets | By their role at the fault's start: the proposer and its backups, mergers, relays, holders of the highest lock, entry nodes, and earlier targets |
+| Mutations | Add, remove, move, stretch or retarget a fault, or change its kind or direction; repeat it in every slot; copy a slot's faults to a nearby slot; restart a node just as another returns |
+| Budget | Less than a third of stake is faulty at any moment. A node counts until its [exemption](../docs/scenarios.md#measures) from the lag check ends |
+
+A run has only 112 or 240 payments, so its p99 is close to the latency of its worst slot.

@@ -29,3 +29,21 @@ A request without an answer is recorded as indeterminate, not as refused. Otherw
 ## Size
 
 Synthetic records for the size of `soak.toml` (11 million payments and as many queries) took 2.5 GiB. `slotfin check` needed 1.9 GiB of memory and about 70 s of CPU time in a debug build.
+
+## Exact terms of the report and of two faults
+
+- **Finality latency** runs from a payment's scheduled send time, through retries, until its block arrives on the event stream of one node, other than the entry node, whose lag is checked at that time. The payment's id picks that node; in the 4 slots after a window without a quorum, the first other node counts. A valid payment that is never finalized counts as infinite (`null`), unless it was refused above the capacity.
+
+A violation's `kind` is `safety`, `incomplete_run`, or one of the time limits: `lag`, `slow_recovery`, `not_ready`, `overdue_payment`, `unresolved_payment`. A check lists 20 violations of each kind, and counts the rest.
+
+| Key of `drift` | Each quarter's value |
+|---|---|
+| `finality_latency_ms` | `p50`, `p99`, `p999` and `max` over all its payments, those during faults included |
+| `latency_p50_ms`, `latency_p99_ms` | the median of that percentile over periods of whole slots (at most 300 in a run), which short faults do not move |
+| `rss_mib`, `max_rss_mib`, `open_files`, `max_open_files` | the median and the maximum over all samples of all nodes |
+| `data_bytes`, `max_data_bytes` | the median and the largest data directory at its end; `null` after `slotfin load` |
+
+| Fault | Effect | Extra keys |
+|---|---|---|
+| `rollback` | kill, restore a copy of the data directory, restart. The copy is taken from the running node, at time 0 at the earliest. It overwrites the files in place, unless `detected` replaces them, which sets the [`data_loss` flag](../docs/storage.md#the-data_loss-flag) | `rollback_s` (30), `detected` (false) |
+| `duplicate` | only in the simulator: a second process with the same keys, on a machine that no other fault targets. A superseded process exits. At the end, the second is killed and the first restarted, after `mark-restored` if it has exited. With a `pause`, `kill` or `partition` of the same node, the first is a replaced process or directory that returns | `disk` of the second: `empty`, a `copy` with the flag, or a `snapshot` without; `second_s`, after which it is killed |

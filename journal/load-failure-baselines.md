@@ -55,3 +55,24 @@ The slowest single slot was 13% above its prediction. At 512 validators the flat
 A trial on 5 nodes, on a busier machine, was further off: predictions of 840 ms for a measured 977 (-14%) at 512 validators, and 3,052 for 2,939 (+4%) at 8,192.
 
 Each network runs the tree and then the flat job, which saves a start-up for each size. The run with 8,192 validators, whose flat job outlasts a slot, reached a lag of 4. There is one run of each size, with at most 6 slots for the tree and 3 for the flat job; three alternating runs on an idle machine were not made.
+
+## The second run in full
+
+| Case        | Design   | Blocks | Justified | Voting stake | Finalized | Max lag | Largest aggregate | Lane wait | Checks |
+|-------------|----------|-------:|----------:|-------------:|----------:|--------:|------------------:|----------:|--------|
+| flat-2000   | baseline |  15/15 |      0/15 | 100% to 100% |      0/15 |      15 |      547 in 0.8 s |     0.0 s | FAILED |
+| flat-2000   | slotfin  |  15/15 |     15/15 | 100% to 100% |     15/15 |       1 |                   |           | passed |
+| flat-4096   | baseline |  15/15 |      0/15 | 100% to 100% |      0/15 |      15 |      547 in 0.9 s |     0.0 s | FAILED |
+| flat-4096   | slotfin  |  15/15 |     15/15 | 100% to 100% |     15/15 |       2 |                   |           | passed |
+| shared-lane | baseline |   1/15 |      0/15 |   100% to 0% |      0/15 |      15 |     4096 in 5.1 s |     4.9 s | FAILED |
+| shared-lane | slotfin  |  15/15 |     15/15 | 100% to 100% |     15/15 |       1 |                   |           | passed |
+| backlog     | baseline |  10/10 |      0/10 | 100% to 100% |      0/10 |      11 |     1536 in 2.0 s |    22.3 s | FAILED |
+| backlog     | slotfin  |  10/10 |     10/10 | 100% to 100% |     10/10 |       1 |                   |           | passed |
+
+| Column | Meaning |
+|---|---|
+| Blocks, Justified | Slots with a block; slots with a certificate before their end |
+| Voting stake | The stake that voted in the first and in the last slot |
+| Finalized | Slots that were final by the end of the last one |
+| Max lag | The current slot minus the finalized checkpoint's slot |
+| Largest aggregate, Lane wait | The baseline's largest job, in votes and wall time; the longest wait of an aggregation job for the prover |

@@ -45,3 +45,15 @@ At 512 nodes, one client with four threads sent 11 diagnostic requests a second 
 One event stream and the final reads of the chain and of 100 balances remain for each node. Each generator could track its own payments, but would then parse every block. Instead the client copies their submissions every 50 ms and lists the chain once, four blocks at a time.
 
 A latency now starts on one machine and ends on another. The client's clock was up to 70 ms from that of host 0, so all adopt that one, to half of a round trip of 1 to 3 ms.
+
+## Retries and changes
+
+The first attempt goes to the drawn entry node, even if it is down. After a refusal, a 504, an error or 1 s without an answer, the client tries another node whose last status was `ready`. Three attempts are immediate; later ones back off from 250 ms to 4 s until the payment expires. An acknowledged payment is never sent again. Where the offered rate exceeds `--capacity-tps` (50,000), there are only the three attempts.
+
+Only `at_s` is required. Changes run in order. The load generator submits the approved change at `at_s`, and the accepted one once every joining and rotating node is ready, or 10 slots after over two thirds of the new stake are. It then stops sending to the leaving nodes, and spreads the load over the new set once that has finalized. A leaving node stops 2 slots after its status says that it may. A change that has not taken effect 11 slots after the load fails the run.
+
+The checks follow each epoch's set. On processes, a share in a fault's `target` refers to the set after all changes with an earlier `at_s`. `slotfin load` ignores changes. `scenarios/fleet/grow.toml` grows from 16 machines to 64, and then retires the first 16.
+
+In the simulator, a node that exits for lack of the active version is down until its next `switch_build`. On real processes that exit fails the run.
+
+After the load, the run waits until every payment is decided and every node has had time to recover. It then reads every node's chain, up to 900 payment statuses and the 100 busiest balances from every node, and up to 100,000 other balances from one node each.

@@ -45,3 +45,27 @@ Each quarter of `soak.toml` has the same five faults with the same durations and
 ## Overload in the test suite
 
 The docs said that `quick/overload.toml` needs a release build. In the `test` profile on two cores it passed all six runs that were left to finish, five of them timed at about 102 s. Two earlier runs were stopped after 85 s while still draining, and gave no verdict. The one report that was read had 901 expired payments of 956,620, with the generator 25 s late at p99. Three release runs had none. The test therefore requires the five checks, and not the inclusion of every payment.
+
+## Flags and routes of a host
+
+| Flag | Where | Meaning |
+|---|---|---|
+| `--start-time-ms` | all | A node that is not ready by then fails the run; the load starts if over two thirds of the nodes are. A host needs about 10 s of CPU time for each million wallets and 1.3 s for each 1,000 validators, and its nodes then need a few slots. Nodes start at most 10 minutes early |
+| `--base-port` (10000) | all | The first of consecutive ports below 16,384: one for each host, then each node's API, then each node's peer port, then one for each generator |
+| `--seed`, `--profile` | all | As on one machine |
+| `--linger-s` (120) | hosts | The time from the load's end until the host stops. The run fails unless the wait after the load ends 10 s earlier. That wait is at least 8 s, and 20 s after the last fault, so 35 is enough for a run without a backlog |
+| `--set`, `--keep-data` | hosts | As on one machine, but a host does not learn the verdict: without `--keep-data` it removes the data of a failed run too |
+| `--listen-ip` (`0.0.0.0`) | hosts | The address of the nodes and of the results |
+
+The client refuses hosts whose file or shared flags differ. Targets depend only on the file, the flags and time 0. `aggregators:` thus uses the tree that the planner derives from the scheduled faults; the nodes' tree can differ if their measured speeds do.
+
+A host accepts no commands. It answers these unauthenticated `GET` routes, and a missing answer fails the run:
+
+| Route | Answer |
+|---|---|
+| `/v1/host` | its clock, its arguments, and the targets and times of the faults |
+| `/v1/results` | the actual times of the faults, the sizes of the data directories, and unexpected exits |
+| `/v1/audit/<i>` | the audit log of its node `i` |
+| `/v1/records/<file>/<offset>` | its nodes' statuses, metrics and slots |
+
+The records in `out/records` are versioned, and take about 180 bytes for each payment and 57 for each status query. For `soak.toml` that is 2.5 GiB, and `slotfin check` needs about 2 GiB of memory.

@@ -60,3 +60,17 @@ Two later runs, with other plans and with relays, took no part in the fit. Their
 | `nodes-512` | 2,910 | 2,671 | -8% |
 
 A random seed takes 0.55 core-seconds instead of 0.4.
+
+With a cut on 512 nodes, the simulated p99 was 8.1 s against 10.8 s.
+
+`--trace=slotfin_simulator::accounting=info` prints only each slot's stages, packets and CPU time.
+
+## The other models
+
+| Part | Model |
+|---|---|
+| Links | Ordered streams with 1 ms of delay plus the site's. Loss causes retransmission delays, until the node's own rule selects [coded datagrams](../docs/network.md#lossy-paths). Their repair bytes load the uplink, and UDP is never blocked. |
+| Upload | Each node runs the [upload scheduler](../docs/network.md#upload). Its sockets share the link equally, behind a queue of 50 ms. |
+| Connections | Closed 2 to 6 s into a partition or a pause, which drops their packets; reopened within 1 s and four round trips. A paused node reads what arrived until then. |
+| Disks | An fsync takes 1 to 5 ms, and up to 50 ms in 1% of cases. Half of all kills are power losses that interrupt queued writes and drop or tear unsynced ones. |
+| Processes | The node's [start-up sequence](../docs/architecture.md#core-and-drivers) and boot id guard. A rollback without `detected` restores the audit log too. |

@@ -74,3 +74,20 @@ retransmission back-off outlived its connection.
 
 The failure that R6 prevents needs three precisely timed wipes, which these seeds do not produce.
 The model check covers it.
+
+## What a seed draws
+
+A seed draws 1 to 48 nodes with 1 to 450 validators each on average, equal or Zipf stake and
+placement, up to 5 sites, and up to 8 overlapping faults of any kind in 100 s. Kills, pauses,
+partitions and slow links may affect any share of stake. Byzantine behavior, disk loss, second processes and clocks
+more than 2 s off are limited to one set with less than a third of stake. Some seeds instead wipe or roll back four different minorities, one after another. A few have
+another slot duration. One seed in seven has slow uplinks: 25 to 100 Mbit/s on all nodes, 5 to 25 on a
+minority, or 20 or 50 on a small fleet with a burst that saturates them.
+
+With `--changes`, a seed also has 1 to 3 [changes](../docs/epochs.md), which may replace all nodes or all keys,
+and sometimes a kill of all nodes during one. The faulty minority is one in every epoch.
+`--search --changes` puts one handover in the middle of each run. The checks need a
+quorum of the old set until the new one has finalized, and of the new set from the handover on.
+
+With `--transactions`, a seed also has [transaction jobs](../docs/scenarios.md), an issuer and blocks of at most 1,000 entries,
+and a third of the seeds activate version 6 under load. A scenario with jobs has payment scale 1.

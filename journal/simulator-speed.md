@@ -53,3 +53,11 @@ nodes with a duty are probed at a fixed rate, which the weight multiplies althou
 The batches that sampling leaves out are charged as a steady load. The load of relayed batches, 0.19
 cores at that peak, went to each thread of their queue instead of being divided among them. It is
 now divided. This changes runs of more than 32 nodes with sampled payments. The stall remains.
+
+## What a weight scales
+
+| Follows the weighted number of nodes | Follows the simulated number |
+|---|---|
+| The CPU time of direct control packets, of announcements and of signed reports; that of digests, by its square root | Their bytes on links |
+| The CPU time of batches, and the default payment scale | Plans, relay trees, and the validators of each node |
+| The probe period, the timeouts that grow with the network, and whether it uses digests | The CPU time of proofs and votes |
