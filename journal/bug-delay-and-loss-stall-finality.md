@@ -40,3 +40,20 @@ Later pulls were worse (13/24 against 5/24). Omitting the tree's submissions gai
 **Cost.** A change of the wire protocol. For 8 slots after a late one, control traffic triples and broadcast votes double. A failed round can delay the next by a slot.
 
 **Test.** `testing/simulator/tests/liveness/late_rounds.rs`, and `relayed_votes_do_not_witness_the_source_of_a_cut_off_node`. Distant sites: `a_loaded_bare_quorum_in_distant_sites_tolerates_delay_loss_and_skew`.
+
+## Late rounds as built
+
+A vote from an older source ends a node's part in finalizing a late round (R5). So a node takes part in one vote round at a time. In slot `s+1` it stays in the round of slot `s`:
+
+- while it writes that lock;
+- until a quorum has pre-voted: for the extension, counted from its lock of slot `s-1`;
+- if a quorum has pre-voted: for a slot plus the *extension*, counted from its vote if the quorum agreed, and otherwise from the start of slot `s`. The extension is `25 * (hop - 25 ms)`, at most a slot.
+
+It leaves at once if two nodes have signed different blocks, which signers announce at 3,200 ms, or if the round is contested and follows a failed one. A late confirm vote needs links that can carry raw votes and are not limited. On such links, a node whose last vote took over an interval to sign leaves out the slot after a late one.
+
+For 8 slots after a late one, nodes spend bytes to save round trips:
+
+| Hop | Measure |
+|---|---|
+| From 25 ms, with up to 128 nodes | Statuses, pre-votes, the challenges of L3 and answers travel on three connections, so none waits for a retransmission. This starts as soon as a vote is not signed by 800 ms. |
+| From 100 ms, on links that allow a late confirm vote | Votes are broadcast at once, without waiting for the tree. Those of a vote round travel on two connections, unless they are relayed. |

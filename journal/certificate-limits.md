@@ -34,3 +34,7 @@ A node used to stop verifying at a quorum. Liars can complete that quorum with p
 ## Stored data
 
 Minimization repairs a poisoned or redundant proof when it is loaded. A stored proof that needs all of its pieces cannot be repaired that way, and no peer need have another one. So the start merges it with the prover, at the modelled cost, and saves the result: about 7 s for 45 pieces. An ordinary block's oversized proof is skipped instead, because a descendant's proof also proves it.
+
+## Minimization as built
+
+The limits are about twice the largest honest fallback. A node minimizes every certificate before storing it: it keeps only the pieces that the quorum needs, and in a finality proof only the finalizing vote. If its quorum exceeds a limit, it goes on verifying pieces until one does not.

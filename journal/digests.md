@@ -122,3 +122,18 @@ The limit is the transport of control packets, with 4.0 to 4.8 s of CPU time in 
 256 processes of two cores on 64 machines, in five regions, at commit 3384153 (before the two sections above): p99 was 6.68 s before a cut of 30% in a burst, and 7.90 s over the run, with lag 2. The median node voted at 210 ms and was final at 2,540; its lock exchange took about 110 ms. The slot of the cut was final at 3,590.
 
 The next slot was final only at 4,187. Its proposal had arrived by 200 ms, but the block was validated at 528 ms on the median node and 1,630 on the last, and the bare quorum voted at 1,501. The simulator shows the same tail. We suspect the batches whose relays were cut, which every voter then requests from the proposer. [The cause](distributors.md) was in those requests.
+
+## The exchange as built
+
+1. The nodes of a region form *rows* of about `sqrt(2.5 N)`. A statement goes to its signer's row.
+2. The live nodes of a row are its *collectors*, and divide all other nodes among themselves. Each sends its share a *digest* of the row's statements: when the row has its part of a quorum, when it is complete, and otherwise after 50 ms.
+3. A node that lacks statements pulls them from two nodes of its row, every 60 ms (more above 1,200 nodes).
+4. After eight pulls it asks the missing nodes, which then send it that round's messages directly. So faulty collectors delay a round by at most about 1.2 s plus three hops.
+
+| Limit | |
+|---|---|
+| Signature checks | One for each signer and lock, or step of its pre-vote |
+| Pulls | Only from the row, and each statement once for each node |
+| An invalid digest | Its sender gets no duties, and its digests are ignored, for 8 slots |
+
+If live nodes with over an eighth of the live stake have made no statement 110 ms after a node's vote, that node treats them as dead until it hears from them. So a cut delays one round, and not the next one too.

@@ -114,3 +114,7 @@ the pool's and the network's threads, so the target of no more CPU is missed.
 Two gains were left. A merge could start while its inputs are still being verified (22 ms). The
 proposer's job could follow its leaves (up to 161 ms on 8 nodes, where no proof is spare), but a busy
 prover would then shed it, and so never pay for it.
+
+## Watermarks and prepared votes
+
+A signature counts as released even when only the node's own tally can read it. *Preparing* a vote, which is to sign and prove it early, changes no watermark. Watermarks may be fsynced early, but a source only once it is the lock. The saved lock counts as the source watermark, so a confirm vote needs no fsync.

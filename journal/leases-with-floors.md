@@ -109,3 +109,9 @@ The joiners' scenario has no fork and no conflicting vote for any of 601 kill ti
 | A quorum's clocks jump ahead | **Worse than before.** Such a quorum halts from its first fsync of the future slot, even without a signature, and restarts do not help. |
 | Fsyncs of 2 s on a needed node | They still stall finality. With fsyncs of 500 ms, a restarted node usually resumes a slot later than under R7. |
 | Many liars that keep reconnecting in a large network | Each signature then needs one exchange, as under R6. Not measured. |
+
+## Details of the rules
+
+- The open slot is fsynced one interval ahead, or with an earlier vote on a slow disk. A node that restarts in the last 800 ms of a slot has therefore saved the next one, and votes and proposes a slot later.
+- L2: An observer's answers never count for a joining node that gets its index, because the replica compares each session's identity with the member's.
+- L3: A peer's earliest sufficient report counts, so a liar that keeps restarting costs a signature at most one exchange.

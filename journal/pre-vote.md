@@ -95,3 +95,16 @@ What remains: reputation is local. Liars that time a certificate to the deadline
 With the pre-vote, the worst runs (10.1 to 11.4 s) lost slots for another reason. A restarted node was `ready` while R7 still made it skip its duties, so the search was free to stop the next node. An operator's rolling restart would do the same. `ready` now implies voting (ff4194d), and the worst p99 up to 200 ms RTT fell from 10.2 s to under 8 s.
 
 Random seeds with 20 Mbit/s uplinks showed lagging nodes pulling every new certificate, ahead of the blocks that they lacked. They now pull nothing while a recent finalized block is downloading (e7a23e4). In seed 3623 the busiest node's answers fell from 101 MiB to 1 MiB. That fixed one of six such seeds. In the others, the remaining upload is proofs, batches and whole bodies.
+
+## The rule as built
+
+A pre-vote names a block that R1 allows.
+
+1. A node names the best-ranked valid proposal once that proposer's turn has come, or its head if none arrives.
+2. It signs as soon as a quorum names one block in one step. A healthy slot ends here, after one hop.
+3. Otherwise, shortly after hearing a quorum, it takes another step. It names any block that may have had a quorum, and otherwise favors the most popular one. After two steps in which no block has over a third, or one from 1,600 ms on, it names the most popular one that R1 allows. A node that is behind joins any step in which over a third of stake names one block, which it fetches from those nodes.
+4. At 2,800 ms, plus the [extension](../docs/protocol.md#late-rounds), it signs the block that over a third of stake names, or else its last choice, unless a quorum has pre-voted and no node is known to have signed.
+
+If no node lies, all nodes that sign on a quorum sign the same block, whichever messages are late or lost. The one exception is a tie among exactly two thirds of stake.
+
+A node with an outdated lock waits for the higher one that its peers report: for one interval, or until the deadline in 4 if over a third of stake reports it. A node that has verified a finality proof does no duties until it holds that block. The age of its head or lock alone never suppresses a duty.

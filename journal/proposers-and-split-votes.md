@@ -38,3 +38,15 @@ The starting design ignored the new proposal whenever the lock was an even numbe
 ## Proposing on a stale lock
 
 Seed 4235 (4b257b6) recovered in 4.23 slots. One node alone had seen a certificate before a partition. After the heal, the proposer started to pull that certificate and, in the same millisecond, proposed on its old lock, so the holder could not vote for the block. Dropping the 800 ms wait of the next slot gave only 4.03 slots. Duties now wait while a stale lock is being replaced, and the seed passes. A liar can cause that wait once, because a peer with an unanswered pull no longer blocks anything.
+
+## The proposal rule as built
+
+Each slot has a stake-weighted ranking of all nodes, drawn from the chain id and the slot. The best-ranked live node without a [slow uplink](../docs/aggregation.md#slow-uplinks) proposes at the slot's start. Backups follow in turn, from 300 ms plus a round trip until 1,600 ms, unless they hold a valid, better-ranked block. So a dead proposer costs nothing, and a silent one costs one turn.
+
+Nodes echo proposals and evidence to a few peers each, so one that reaches any honest node reaches all.
+
+The head is LMD-GHOST from the lock, weighted by stake. A proposer builds on its head, or on the lock's block after a contested pre-vote, after two slots without a certificate, or if the head is a terminal block. If a quorum has pre-voted a block in the previous slot, it builds on that, without waiting for its lock.
+
+A banned proposer's later proposals are ignored while unbanned live peers hold over a third of stake. A proposer is demoted if it had the best-ranked proposal of a slot in which the pre-vote needed a second step and no certificate existed by 3,200 ms plus the extension.
+
+Liars that lead a slot can still split it, at the price of a demotion. The next slot then has a new ranking, drawn from the lock's block, so that holding the next scheduled proposers gains nothing. If that splits too, the third slot ignores proposals and votes for the head among the earlier blocks.

@@ -34,3 +34,14 @@ The latencies are arithmetic: up to 3.96 s of waiting for a block at p99, plus t
 Every slot is a checkpoint, with or without a block. Finality is a self-contained certificate that a node fsyncs before it reports it. The confirm round is Casper's successor checkpoint, moved into the same slot. The next slot's vote is a successor too, so the confirm round can be shed under overload at the price of one slot.
 
 We give up dynamic availability: without a connected quorum a node neither votes nor proposes. That also keeps memory and work flat during an outage of any length.
+
+## The departures as built
+
+3SF-mini, the reference design of this family, needs three slots for finality. slotfin keeps its parts and goes beyond it in six ways.
+
+1. A certificate counts as soon as it exists. No block has to carry it.
+2. **Early starts.** An interval is a deadline, not a start signal. `protocol.aggregation.pacing = "interval"` gives the literal schedule.
+3. **The confirm round.** Each slot has a second checkpoint, the successor of the first, so a block is finalized inside its own slot. When that round is late or off (`protocol.confirm_round = false`), the next slot's vote finalizes the block.
+4. Proving is planned over all live provers, and a late tree position forwards its inputs unmerged.
+5. Every duty has a ranked list of candidates, and a dead candidate is skipped at once.
+6. A [pre-vote](../docs/protocol.md#the-pre-vote) keeps a late or cut-off proposer from splitting the vote.

@@ -37,3 +37,9 @@ None of these was built, so their gains are arithmetic.
 - **No status for a new finalized round** saves a quarter of the messages, stays linear, and delays the pulls of a node that missed a confirm round.
 
 The statuses stay. Real processes were not run above 256 nodes. The simulator does not model connections, of which a node has four for each peer, so memory and CPU at 4,096 real nodes are unknown.
+
+## Probes, statuses and pulls as built
+
+Nodes probe each other, and notice within about 600 ms plus four round trips that a peer they wait for is silent; with 1,000 nodes, 250 ms later. Only backups probe a proposer that often. With digests, the periodic probes of other peers wait for the slot's finality, for up to a slot, and repeated probes are limited to 250 a second. A peer is *live*, and gets duties, if it answers with a round trip of at most 1 s, can sign, is not behind, and has sent nothing invalid for 8 slots. A mistake costs only time.
+
+A node sends its status to every peer when it changes, a new lock alone through [digests](../docs/protocol.md#digests) where they apply, and a new finalized round alone to a few peers. A reported lock or finalized round has no effect until the node has pulled and verified its certificate. A node that has counted part of a round of this or the previous slot is sent only the pieces that it lacks, if those are at most 12. Pulls use a bounded share of the verifiers and yield the uplink to votes, so catching up cannot starve the current slot.
