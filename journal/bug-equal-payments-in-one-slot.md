@@ -39,3 +39,10 @@ Rejected by reasoning: a random lane makes the id unique, but stays in the state
 **Test.** In `equal_commands_without_a_lane_each_send_their_own_transaction`, a proxy replaces the first signature by
 another valid one. The earlier binary paid 5 and 6 instead of 10 and 12. A first version froze `/v1/status`, and so
 needed three finalizations within 15 slots.
+
+## The command line as built
+
+With `--reference` alone, equal commands can sign one id, as can two of `issuer freeze` or `unfreeze`. A command then always waits, and
+signs again if the other's signature is finalized. If it was interrupted before that, `status` says so, with exit code 3.
+
+Exit code 3 is also given if a payment's result cannot be written, if no node answers `status ID` or a `pay` with `--expiry-slot`, and for an id that was recorded for another chain than the nodes'.

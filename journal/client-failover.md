@@ -66,3 +66,23 @@ connection attempts stay at 41,000, because each payment's first attempt goes to
 - At the first slot of a pause, waits beyond the budget are hedged one interval later, 250 to 310 ms.
 - The generator's merchants still start at a random node, dead or not. Those that share connections now also share backoffs
   and the budget, as the users of one client do. Independent merchants would try a second dead node more often.
+
+## The rules as built
+
+| Event | Reaction |
+|---|---|
+| A node is down, silent for a quarter of a slot, or answers 429, 503 or 504 | The next node is asked; a silent one still has 5 s. An answer whose bytes are arriving is awaited. Passes over all nodes repeat every second, for 30 s. A wait for a status continues as long as the nodes are stale. |
+| A node is down, answers 503 or 504, or is overtaken by a later request to another | All calls of the client choose it as their next node only after the others, for 1 s, doubling to 4 s. One request then probes it. |
+| Many answers are overdue | Extra requests are open for at most 16 calls, or a quarter of all. Those that leave a failed node for one that has not failed are not limited. |
+| A node refuses a request, or has pruned the answer | Each other node is asked before the error is returned. |
+| A node has another chain id | It is skipped. Set the chain id, or the first node that answers defines it. The chain is checked again after `expired`, a refusal, a balance and a statement. |
+| An error lacks one of the API's codes with that code's HTTP status, as a gateway's does | It counts as a lost answer, not as a refusal. |
+| The node that gives the clock for signing has a diagnosis | The clock of another node without one is used. |
+| Settlements wait over a quarter of a slot for their acknowledgements | Fewer are submitted at once: between 250 and 32,000, and 1,000 at first. |
+| No terminal status or block 5/8 into the next slot | The other nodes are asked in turn, at intervals that grow from 1/16 of a slot to one slot. A follower moves to a node that has the block, and awaits it there. |
+| No terminal status for 3 slots | The wait moves to the next node. When settling, a payment that it does not know is submitted again. |
+| A stream ends, has no event data for 3 slots, or skips or repeats a height | The next node continues at the first undelivered height. |
+
+The durations in seconds and the 3 slots are options.
+
+Over plain HTTP a browser opens only 6 connections to a node. Beyond two open waits and two followers, a page therefore polls.

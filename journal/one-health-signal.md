@@ -31,3 +31,7 @@ its backfill, and all nodes if a block is lost everywhere. That is the upgrade s
 **Tests.** `monitoring::a_question_about_a_node_does_not_fail_over_to_a_healthy_one`,
 `diagnosis::a_node_that_lacks_history_serves_but_is_not_healthy`,
 `recovery::status_fails_for_a_ready_node_that_lacks_a_block`.
+
+## When a node stops serving
+
+`/health/serving` is 503 if the node is not ready, is stale, reaches less than two thirds of stake, refuses every payment whatever its load, or has for 3 s reached no quorum within the 850 ms of a submission.

@@ -59,3 +59,11 @@ A node that pre-votes and then withholds its vote is not counted.
 **Tests.** `session_graph::tests`, `stop_check_tests` in the simulator, `recovery::acceptances_on_separate_copies_are_submitted_only_by_a_connected_quorum`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
 `recovery::joiners_without_a_session_with_each_other_cannot_accept`,
 `recovery::a_joiner_cannot_accept_without_a_session_with_a_node_that_has_accepted`.
+
+## The check as built
+
+The node asks each member which members it reaches. It leaves out itself, the nodes that are not live or do not answer
+within a slot, and then repeatedly every node that reaches no quorum. The answer is 200 if any node remains. A 503 names
+the absent nodes, and the pairs without a session. In rare graphs the chain would survive a stop that is refused.
+
+- It takes up to two slots, because a node asks at most once a slot and never reuses an earlier answer.
