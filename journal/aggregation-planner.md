@@ -30,3 +30,25 @@ Fewer top pieces give an earlier root but a later certificate. The planner first
 for a timely root. For 4,096 validators on 64 nodes over regions, the simulator then showed the root
 at 3,112 ms instead of 3,804 ms, and every payment 160 ms later. A late root costs nothing that a
 merchant sees, so the planner now pays at most 80 ms.
+
+## The planner's rules in full
+
+- Nodes within 20 ms of round-trip time form a *region*, without configuration. Leaves, lower merges
+  and relay trees stay inside a region. Only the 8 largest groups count as regions.
+- A vote round ends on merged proofs wherever a merge fits in an interval and in time.
+- Where verifying the top proofs takes long, they have different sizes, so that the first arrive while
+  the last are still being merged. A confirm round then also broadcasts some leaves.
+- Votes are proved on their own host where possible. Large hosts are split and small ones grouped.
+- Votes that no top proof takes are the *reserve*, which is broadcast if the quorum needs it. It
+  holds the votes beyond the provers' capacity, and up to half of the stake beyond a quorum: votes of
+  little stake, and those of slow provers or of some mergers. It also holds most confirm votes whose
+  leaves would end after the certificate.
+- Provers at 2.75 times the modelled time or more get no jobs. If the others cannot prove a quorum
+  in time, the plan is raw votes.
+- One node builds the root, if that ends within the slot. Otherwise the certificate's pieces stand
+  in for it. This is usual from about 8,192 validators, under `leanmultisig`, under interval pacing
+  and with 2 s slots.
+
+Each node verifies first the broadcast pieces that add the most stake, with a bounded preference for
+merged proofs, and stops at a quorum. The copies of a broadcast
+proof leave one at a time at the [measured rate](../docs/network.md#upload), so verification overlaps the upload.

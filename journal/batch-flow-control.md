@@ -76,3 +76,40 @@ Without a rule, four censoring proposers in a row occur in over 1% of slots. A v
 for batches that two thirds of stake reported 600 ms before the slot, which leaves an honest proposer time
 to repair a batch that its origin withheld. `censor` alternates between empty blocks and omitting only the
 last 850 ms. With just under a third of stake, honest payments have a simulated p99 of 5.6 s.
+
+## The rules in full
+
+A node admits payments only while its unconfirmed ones fit a window. The window shrinks when
+confirmations take 200 ms longer than the shortest round trip. That covers a slow uplink, peers that
+lack CPU time, and a partition. A batch counts as confirmed once a quorum and another node hold it; a slow node needs two others, so its relay's uplink counts too. On congested uplinks of up to 30 Mbit/s, a node admits nothing while a
+vote round has outlasted its slot.
+
+Payments yield to consensus. While the prover and the verifiers need a core, a node verifies at most 5,243 payment signatures
+a second for each of its cores, and otherwise as many as it can. A node that this delays admits nothing while its confirmations take over 850 ms.
+
+A proposal carries a *manifest*: 30 bytes for each run of consecutive batches of one origin. Voters
+rebuild the body from their own batches and request the missing ones. They download the whole body
+only if those stop arriving. Above 64 members, the block's root selects 64 *distributors*, which ask the
+proposer. Every other node asks a distributor of its region, which answers as the batches arrive.
+
+- **Fair shares.** Half of a full block is shared between origins by stake, and unused shares go to
+  the others. The other half goes to the oldest batches. The oldest transaction of over half a block precedes both.
+- **Little to fetch.** Batches that most peers have not reported make up at most a quarter of a block,
+  or a 64th of the block limit. Batches that the best-supplied quorum still lacks after 400 ms make up at most 4,096 payments, or what an
+  uplink sends to those voters in 400 ms; due ones that a quorum holds are exempt. After a failed slot, and at a lag of 3 on limited uplinks, that limit covers
+  whatever any reachable member lacks, and the block may omit payments. Above 32 nodes, only the second case applies, to batches without a quorum.
+- **No omissions.** The [pre-vote](../docs/protocol.md#faulty-proposers) passes over a block that is under half of the voter's
+  limit and omits a payment that two thirds of stake reported 600 ms before the slot. A backup then
+  proposes. This never makes a block invalid. A proposer can thus delay only the payments of about the
+  last second, by one slot, unless it fills half a block with others.
+
+| Behavior | Effect |
+|---|---|
+| An invalid signature, or a cut transaction | The sender's batches are ignored for 2 slots. |
+| Two batches under one sequence number, or batches far beyond the backlog limit | The origin is restricted for 150 slots. In the first case, only its batches that a quorum holds are proposed. |
+| Payments of senders without an account | The same, and the batch is neither repaired nor proposed. One that also pays a new account is not stored, unless an unfinalized block funds the sender. |
+| Different batches for different peers | Once one fails to spread, the origin's batches are proposed only after peers report them. |
+| Filling the pool | Half of its memory is reserved for origins within their share by stake, also after a change has lowered that memory. |
+
+A member that floods within the rules of admission is treated like a busy entry node: blocks are full,
+and other origins keep their shares. Batches beyond their sender's share of 32,768 payments a second are verified on separate threads.

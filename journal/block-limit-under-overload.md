@@ -30,3 +30,15 @@ A slow write lowered the limit for admission and for blocks alike, so payments t
 Any stall after a large proposal cut the next block to an eighth, and a block that was finalized late lowered the limit. Both are now ignored if the node lost its quorum since that proposal. The first block after a partition under 90,000 tx/s grew from 82 to 656 simulated payments. A block that is built 900 ms late is still halved three times.
 
 **Test.** `crates/mempool/tests/it/stalls.rs`, `a_limit_above_the_default_needs_a_measured_execution`, `the_cost_of_a_block_does_not_depend_on_payment_scale`, `the_largest_block_limit_leaves_no_payment_overdue`.
+
+## The rule in full
+
+`max_block_payments` is a validity rule. Each node also adapts its own limit. It falls by a quarter to a
+half after a block that the node needed over 1,600 ms to execute and save, or a large one that lost its
+slot or was finalized late. Otherwise it grows, and faster while more than a block of payments waits.
+It is at most what the node executes in 300 ms, by the fastest of its last three blocks of 32,768 payments or more, and 262,144 before the first.
+A block that was late for a lost quorum does not count. A falling limit reduces admission at once, but blocks only as far as
+every granted payment still fits the four blocks after its grant.
+A large block has at least 65,536 payments. A block that is built late in its slot is smaller, if it is large for the time that is left.
+If disks or links become too slow for those blocks, finality goes first, and acknowledged payments can take over 5 slots.
+Admission counts the backlog in blocks of this limit, or of the size of recent blocks that left payments waiting.

@@ -59,3 +59,61 @@ power losses.
 
 The exercise also found a bad test. It retried on any error, so it looped for ever on a directory
 that could no longer be opened. It now accepts only the injected error.
+
+## The benchmark
+
+`cargo bench -p slotfin-storage --bench chain_store -- <payments per block> 60`, on a 32-core AMD
+EPYC virtual machine with ext4 that was busy with other work, so the figures are indicative. Medians:
+
+| Operation | 12,000 payments per block | 260,000 |
+|---|--:|--:|
+| Save watermarks | 0.4 ms | 0.5 ms |
+| Save a lock (one pair of the two) | 0.4 ms | 0.3 ms |
+| Finalize | 0.5 ms | 0.5 ms |
+| Look up a payment, half of them absent | 4.8 µs | 6.3 µs |
+| Open the chain (reads only the tip and the staged blocks) | 2 ms | 68 ms |
+
+## Rules of reads and repairs
+
+A directory without `node-record` that holds a chain gets a record without the `data_loss` flag. After three panics of its
+database, the account index stays closed until the next start.
+
+A block is served only if parent links lead to it from a root in the commit record or in
+`gap-parents`. The first read of an old block after a start therefore reads all headers above it.
+Blocks below a header that is lost, or of another chain, answer 503 until a peer supplies it. Earlier
+releases kept no `gap-parents`, so a start without that file takes the roots from the files below the gaps.
+
+A look-up visits the blocks of the 151 slots up to the id's expiry, skips most by `expiry-cache/` or a
+filter, and confirms a match against the payment itself. It answers `expired` only if it
+searched all of those blocks. The filters of the last 256 blocks stay in memory once used: 5 MB at
+3,000 payments/s, and at most 105 MB with 262,144 payments in every block.
+
+A block's first receipt hashes the block. Its Merkle tree above chunks of 32 payments is then cached,
+at 2 bytes a payment and 64 MiB in all, and each further receipt reads and hashes one chunk.
+
+A running node cycles through its blocks that are more than 1,024 below the tip, at up to one block
+and 2 MB a second, and repairs their corrupt records. After each start it also links all headers to the
+tip in the background, and records those that `headers/` lacks. To have a reported block repaired at once,
+request `GET /v1/blocks/<height>`.
+
+A block names only accounts of its parent's state by index, and holds other keys in full. So genesis and the
+blocks alone rebuild the tables. A node compares both tables with its state at each start, and again in slices
+while it runs. It adds new accounts every 16 blocks.
+
+| Event | Behavior |
+|---|---|
+| Failed write or `fsync`, full disk | The process stops. The message names the file and the cause. The next start writes the last records and the unfinalized blocks again before it trusts them. |
+| Corrupt or deleted key table | The other table is used, and the node repairs this one. If both lack a key, the snapshots are unusable too: the node replays from genesis or syncs its state, and answers 503 for the affected blocks until then. |
+| Lost block of the lock | The lock is discarded, and its round stays the source watermark. |
+| Corrupt `watermarks` or `tip`, or both `lock` pairs | The node uses the older copy, or none, and recovers as from an old or empty disk before it signs or answers. Without any `tip`, it continues from the highest block that has its own proof. |
+
+| File | Content | Durable before |
+|---|---|---|
+| `format-<n>-chain-<id>` | Empty. Its name gives the data format and the chain id. The format is 4 from the first start, and 5 from just before the activation of protocol version 6 is stored. Releases refuse a higher format than their own. | anything else is written |
+| `node-record` | The node that owns the directory, the identities of its last process, the `data_loss` flag, and the inodes and birth times of `{watermarks,lock,tip}.{0,1}` | the node connects |
+| `staged/<root>.block` | An unfinalized block | a lock or commit record refers to it |
+| `account-keys/{0,1}.keys` | Two equal tables with the [key of each account](../docs/storage.md#account-keys) | another file names the account by its index |
+| `headers/<segment>.headers` | The header of each finalized block, 128 bytes each; never pruned | the block is pruned |
+| `gap-parents.{0,1}` | The root of the block below each gap that a state sync left | the gap is committed |
+| `served-parents.{0,1}` | Those of these roots whose blocks were served, so their files are adopted if they return | |
+| `unverified-blocks` | Empty. It exists until the node has read every block after a disk loss or a restore; unread blocks count as missing. | the `data_loss` flag is set |

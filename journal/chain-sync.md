@@ -73,3 +73,63 @@ slow, `snapshot_interval_payments` must be lower to stay within 12 s.
   finalized state. Such a proposal is now dropped silently.
 - Seed 77 reported a forged proof in storage. The test's fake signature did not cover the signer
   set, so the forgery was a valid proof with three signers of four. The fault was in the test.
+
+## The rules in full
+
+The node loads its newest valid snapshot and replays the blocks after it, so the work is at most one
+snapshot interval, whatever the chain's length. It sums their stored outcomes, checks the result
+against the next header's state root, and executes them only if that fails. Each node offsets its first interval by its index,
+so that nodes write their snapshots in different slots.
+
+| Damage | Effect |
+|---|---|
+| Newest snapshot | The older one is used. |
+| Both snapshots, or both [key tables](../docs/storage.md#account-keys) | Replay from genesis. Above three intervals it runs after the start, and a state difference may overtake it. |
+| A handover | It is rebuilt from its terminal block, or else fetched before any block is replayed. |
+| A block after the snapshot | Replay stops there, and sync rebuilds the rest of the state. |
+| An older block | The first read finds it and answers 503; backfill replaces it. |
+
+1. **Headers** are fetched from that block down. Each is authenticated by its child's `parent_root`.
+2. **A state difference** is fetched if it skips 65,536 payments, those that the node's uplink carries in 250 ms, or 512 blocks, or if no peer serves
+   the next block. It leads from the node's own state to one of the last three finalized ones, which
+   all peers serve from memory, or else to a peer's stored snapshot. Its summary is verified against
+   a finalized header's `parent_state_root`, and [each other part](../docs/ledger.md#state-differences)
+   against the summary. If no peer serves one, sync continues with blocks, and asks again after 1 s of a stall.
+   The state is applied only once headers link the target to the node's own finalized tip, unless that is genesis.
+   If a quorum answers for 2 slots that it lacks those headers, the node continues like an empty one. It prunes its old
+   blocks as `retained_blocks` says, and keeps the others as files that answer 503. If a peer serves the headers later, it
+   serves those blocks again, or exits on a conflict.
+3. **Bodies** are striped over several peers, and each part is verified against `payments_root`.
+   Their signatures are not checked again, and the state root is checked at the target.
+4. **Backfill** then fetches the skipped blocks, newest first, while the node already votes. Queries
+   that need those blocks answer 503 `syncing` meanwhile, never `expired` or `unknown`. Its files are written
+   outside the queue of locks and finalizations. A range that no peer serves yields to the next lower one after 1 s,
+   and later continues below the unavailable blocks if a peer has their headers and there are fewer than 256 ranges.
+   The first pass over such blocks takes a round trip for each 16, and later ones a second.
+   An [archive](../docs/archives.md) takes over a range from the peers for as long as it delivers.
+   A pruning node fetches only the headers below its retained blocks, which returning peers need.
+
+A holder whose uplink is full redirects a request to a peer that asked for the same part earlier.
+Syncing nodes thus serve each other the parts that they have verified. A redirect delays a part by
+at most two slots, and ends after 1 s once the holder has spare capacity. A member passes an observer's request for a block that it has pruned to its other observers.
+
+Every fourth non-empty block, every block of 65,536 payments or more, and every 256th block comes
+with its own finality proof, which is verified. Sync finalizes at those blocks, so it holds few in
+memory and a restart loses little progress. A receipt for a block between them carries the headers
+up to the next proof. A proof whose round cannot be that of its block is ignored, because retired keys can forge one.
+
+A sync keeps its target until it completes or no peer serves it, and downloads the next target's
+blocks behind it. It moves to a later state if that and one body are smaller than the missing bodies, and waits
+up to two slots for that if a new body would take longer. During the download of a state, the target follows the chain, and later bodies wait if they
+have 16,384 payments or more. `GET /v1/status` shows its progress.
+
+A node that restarts before it has written its new snapshot syncs its state again.
+
+| Quantity | Limit | Beyond it |
+|---|---|---|
+| Pending proposals | 32, for 2 slots | The oldest is dropped. |
+| Fetches by root | 16, and 8 justified ones, for 2 slots | The oldest of that kind is dropped. |
+| Requested from one peer | 1 MiB at first; up to 8 MiB while it answers within 1 s | The rest goes to other peers, or waits. |
+| States kept for syncing peers | 2, until 20 s after their last request or this node's download, and for at most an hour | A state is served only while it is one of the last three. |
+| Timeout | 0.25 to 1.25 s by size, plus twice the peer's last latency, plus the backlog that it reports, up to a slot | Another peer is asked; an idle one is asked earlier. A silent or lying peer is asked last for 30 s. |
+| Requests passed between observers | 128 per peer, 1,024 in all, for a slot | Refused at once. |

@@ -52,3 +52,15 @@ payment of a genesis wallet was refused, and their p99 was 5.7 s.
 - Debts are not stored, so each restart of a node grants the allowance again at that node.
 - Peers do not enforce allowances on each other's batches, since one such payment would block a whole honest batch. A
   faulty member is bound only by `max_new_accounts_per_slot`.
+
+## The levels
+
+Payments have no fees, so block space, unexpired ids and new accounts are shared by balance. A sender's
+*rank* is its use of a resource since the last finalized block, at all nodes, divided by its share of
+all money. Each doubling of the rank lowers the fill level at which the sender is refused by a 45th,
+down to an eighth, but for block space only to 15/16 of a block. A flood thus stops at its own level, and splitting or moving its money gains nothing.
+With two million equal wallets:
+
+A wallet of any balance may pay once a minute from a bounded reserve, up to three quarters of a
+resource. A node that has used less than half of its share by stake sees a lower fill level, so a flood
+at other nodes closes it only to the flood's own sender.

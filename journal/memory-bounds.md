@@ -84,3 +84,49 @@ at most 39 ms later. That points to provers waiting for CPU; a run on a quiet ma
 
 0.2% of the ordinary batches had to be sent to a second node, after a 429 or a closed connection. An
 idle connection counts as stalled, so a flood of connections closes it.
+
+## The run of ed27ad2
+
+`scripts/bench-memory` runs four nodes with 1,024 validators, 2 million wallets and the budget of
+1 GiB for 20 minutes. One wallet pays new accounts at 40,000 tx/s with the longest expiry, beside
+3,000 tx/s between existing accounts. Node 0 keeps the account index, and every 25 s gets 8,000 streams that are
+never read, 12,000 unfinished request heads and six slow readers of old blocks.
+
+| Measure | Result |
+|---|---|
+| Peak resident memory | 595 MiB on node 0, at most 312 MiB on the others |
+| Flood payments acknowledged | 667,595 of 48 million |
+| A stream resumes and reads ten old blocks | 234 times, in 0.09 s at the median and 0.58 s at most |
+| Payments between existing accounts, one in 30 timed | all finalized; p99 5.76 s, p99.9 6.08 s |
+
+This is one run of commit ed27ad2, on 32 cores shared with builds and tests. The memory limit is
+compared with the peak, and not enforced by a cgroup.
+
+## The HTTP budget in full
+
+| HTTP use | Share | When it is full |
+|---|---|---|
+| Connections, at 32 KiB each, or 56 KiB on a node with `api.tls` | 10/16 | A new one replaces one that has waited at least 1 s for its client to send a request or to read, from the client with the most. A client with an eighth of all replaces none of a client with less. Without such a connection it gets 429. |
+| HTTP/2 and proxied requests, at about 5 KiB each; the ids of status batches at 112 bytes, and 640 during their look-up; unread responses; a client's own HTTP/2 connections, at up to 512 KiB each; TLS connections that have sent a record of over 4 KiB, at 96 KiB | 1/16, and what connections leave | The oldest request or HTTP/2 connection of the client that holds the most is ended. That client gets 429, and its new HTTP/2 connections are closed. |
+| Bodies of batches | 2/16, at most 64 MiB | 429 |
+| Response chunks, and request heads of 8 KiB or more | 1/16, at most 64 MiB | Responses continue in small chunks. A connection with a large head is closed. |
+| Old blocks being sent | 2/16, or one block | Readers take turns of 250 ms. |
+
+One client gets at most three quarters of the first three.
+
+## How exact the state limits are
+
+A payment that exceeds a limit in its entry node's view is refused as `overloaded`, with the parameter's name and value,
+and with `retry_after_s` if that outlasts the next block. The client libraries do not retry a refusal for over 30 s.
+Pending payments count as if they were finalized. Ids and the rate of new accounts are
+[shared by balance](../docs/mempool.md#fairness). A payment uses one unit of ids for each slot until its expiry,
+and the last third of the ids is kept for short expiries.
+
+Allowances are not exact. Each node derives them from batches and finalized blocks, and saves them, so a sender gets its own again
+at a node that has lost its disk or missed those blocks, and at each node that it uses within one round trip: an acknowledgement
+cannot wait for an order of all requests. A faulty member is bound only by the three parameters.
+
+Nodes admit payments concurrently, so they [grant](../docs/mempool.md#grants) up to a 32nd above a limit. Against a faulty node, the
+others replicate no batch that exceeds a limit by a sixteenth, or its origin's rate by a slot. They
+[pass over](../docs/protocol.md#faulty-proposers) a block that exceeds a limit by an eighth or creates eight times the rate.
+That block is still finalized if no other is proposed.

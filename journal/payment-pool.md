@@ -57,3 +57,16 @@ One run of capacity.toml on real processes **failed**. It shared the machine wit
 average 110 to 160 on 32 cores) and each node got 0.68 cores: lag reached 11, 82% of the payments
 were refused and 481,003 expired. No payment was left unresolved, and a node peaked at 1,029 MiB.
 It says nothing about the capacity of an idle machine.
+
+## Margins of admission
+
+A new payment needs a valid signature, an expiry slot within 150 slots, and a finalized balance that
+covers it. Payments that exceed a balance only together are admitted, and declined in their block.
+The pool never refuses a known id; a node that is not ready, and the [HTTP limits](../docs/api.md#limits), refuse requests unread.
+A pending id gets 504 at a [stale node](../docs/api.md#stale-nodes), within 1.5 s of its expiry slot, or if it has another
+signature than the stored one and the node has no time to verify that.
+
+| Refusal | When |
+|---|---|
+| `overloaded`, replication or queue | The request waited 300 ms for the [send window](../docs/mempool.md#flow-control) or for verification, 425 ms for [grants](../docs/mempool.md#grants), or 65,536 payments wait. Clients are served in equal shares, and the busiest is refused first. |
+| `overloaded`, expiry | The expiry slot starts within 1.5 s and is not finalized yet. The margin is a slot longer under congestion, and 3 slots longer behind half a block of backlog, or at an observer after a block that was half full. An accepted change adds another slot. A retry gets a status or `expired` once that slot is finalized. |

@@ -65,3 +65,13 @@ count as "no" without a packet. After a timeout, the origin sends the batch agai
 a p99 of 6.53 s, and an acknowledgement p99 of 474 ms.
 
 If every node relayed on request, one origin could make all of them broadcast. Only three times the number of relays do.
+
+## When relays are used
+
+The sizes of 32 and 128 nodes count joining nodes, but no removed ones.
+
+**Relays.** About two nodes of each region, chosen by stake for 8 slots, broadcast every 50 ms (100 ms from 1,000 nodes) the batches of many
+origins in one packet. With samples, the packets that a node handles therefore do not grow with the network. A node
+with a slow uplink uses a relay in a small network too. A relay is not trusted: if it drops a batch or
+crashes, the origin repeats that batch, directly or through another, and then avoids it.
+Up to 128 nodes, an origin sends small batches directly for 8 slots after a repetition, and while over a sixth of stake is unreachable.

@@ -111,3 +111,15 @@ machines were 80 to 90% busy at 30 Mbit/s, partly with their network tunnel, and
 - Random seeds that still failed on liveness when last run: 323 (lag 17), 3876, 4460, 5613, 5868, 6566, 6672, 8150,
   11430, 12023, 12984, 14705, 17313 and 19252.
 - The pause of admission and the later repair under congestion have no test of their own.
+
+## Relays, batches and slow nodes
+
+Below 192 Mbit/s, each broadcast proof gets a share of the nodes as its only relays, so that all
+uplinks send equally many copies. If raw votes would not cross the links within an interval, only one
+vote round is in flight: the next slot's votes wait while a late certificate can still arrive.
+
+Payments wait behind the proofs there, so batches are sealed every 100 ms, large networks use four times
+the batch relays, and the timeouts of repair grow.
+
+A node with at most half of the typical rate, and at most 80 Mbit/s, is *slow*. It merges and relays
+nothing, has no turn as a proposer, and is the last to be asked for a block or a certificate. Its leaves stay in reserve while the others are a quorum, and otherwise leave it as one copy.

@@ -69,3 +69,41 @@ were not measured separately.
 The 504 has no `error` key. With three of four nodes stopped, the TypeScript client of eacad40 got seven
 504s and then 503s, and threw `UndecidedError`. The payment was finalized after the nodes resumed.
 `slotfin pay` of eacad40 exited with code 3.
+
+## The rules of holders and grants in full
+
+Every quorum contains a holder of an acknowledged payment, and holders distribute and propose it
+without its entry node. Only a lost or restored disk removes a holder. One node is never the sole
+holder unless it has two thirds of stake. The payment can still be `declined`. It expires if no quorum signs a block that holds it until its
+expiry slot, as in an outage or while a new validator set recovers, or if the uplinks of its remaining holders cannot carry it by then.
+The client libraries leave 15 slots for that. Above 128 nodes, disk losses and absent nodes that together exceed a third of stake can
+remove all holders before repair has spread it. While an accepted [change](../docs/epochs.md#a-change) is pending, the holders must also have
+more than a third of the next set's stake. If too many of its joining nodes are down for that, a quorum instead promises to pass over
+terminal blocks until the batch is decided. Payments get 504, and are still finalized, until the first slot after that failure is final.
+
+An entry node, the *origin*, seals its payments into batches. A batch's id is a hash of its payments
+and of the origin's previous id, and the origin signs it. Its memory and block space count against the
+origin, whoever delivers it. A receiver verifies every payment, and *confirms* the batch once it is in
+its [intake log](../docs/storage.md). It keeps the batch until all its payments are finalized or expired, so an
+orphaned block loses nothing. Nodes report what they hold four times a second, and request what they lack:
+10 Mbit/s, or half of the typical uplink up to 80 Mbit/s for 5 slots after a time without a quorum or finality.
+
+An origin's view may be stale, so each holder *grants* a batch only if it fits the holder's own view.
+A denied batch is still stored and proposed. Its payments get 504 until they are decided.
+Payments that expire within 3 slots have batches of their own.
+A quorum may span regions, and [lossy paths](../docs/network.md#lossy-paths).
+
+| Rule | Limit |
+|---|---|
+| Backlog with the batch | 1.75 blocks, or the origin's share by stake of one block |
+| The same, if a payment expires within 3 slots | 0.6 blocks, or the origin's share of 0.3 |
+| The share of an observer or a very small member | a quarter of an equal share for as many of them as there are members, a 16th of that for four times as many, and so on |
+| Time until the earliest expiry slot, by the holder's clock | at least 1.2 s, and a slot more while an accepted change is pending |
+| [State limits](../docs/memory.md#state-limits) | a 32nd above each |
+| An origin's payments without a quorum's grants | a quarter of a block, and its share of half the free accounts and ids |
+| The same for the rest of a request whose first part is granted, while other origins are nearly idle | at least 1,000 or a block; at a member, half the free accounts and ids |
+
+A granted batch goes first once it has missed two blocks or has two left. One that no quorum can grant
+goes last. One that no quorum holds after two slots no longer counts against its origin's windows.
+A change that lowers `max_block_payments` is deferred, and its block passed over, while more than one new
+block of payments that were granted under the higher limit within five blocks would remain.

@@ -20,3 +20,14 @@ Pins do not cover an origin that signs two batches at one position, since half o
 **Bounds.** An adoption costs a query and an answer for each member asked, like an own batch, but single retries do not share them. A node therefore holds at most 160 adoptions, as many as it can seal batches in a slot, and copies beyond that as before.
 
 **Test.** `crates/mempool/tests/it/retries.rs`. On 4, 40 and 150 nodes, a retry of 100 payments is acknowledged without any payment packet.
+
+## The limits of adoption
+
+A payment that another member has sent costs no second broadcast. The entry node *adopts* that member's batch,
+and collects a quorum's grants for it as for its own. From then on the origin cannot move the batch behind
+others, and no penalty of the origin applies to it. If two blocks still omit it, the entry node sends the payment itself.
+After three, so does every holder that the entry node had asked, unless its link is congested.
+
+The entry node makes a copy instead, or answers 504 under congestion, if the batch is an observer's or a restricted origin's, has not
+spread within 400 ms or is denied, if the payment expires within 3 slots, or beyond 160 adopted batches.
+Copies of one id count once in the backlog and in a block.

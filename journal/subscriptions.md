@@ -71,3 +71,15 @@ A fourth, in which one vote took both backup jobs of a node, needed its own rule
 - The guarantee is probabilistic. With equal stakes, a node has no honest subscriber in about 1 of 40,000 rounds. That matters only if it alone holds a needed piece.
 - A piece of less than 1/64 of stake, without the publisher's own votes, is not offered after 64 others. Liars that send hundreds of tiny valid proofs to each honest node could use that. No test or behavior does so.
 - `faulty_prover` does not collude, and random scenarios do not draw it yet.
+
+## The steps
+
+1. About 200 ms after the planned time of its certificate, a node without one subscribes to its
+   *publishers*, with the signers that it has counted. A healthy round has no subscriptions.
+2. A publisher offers the counted pieces that add signers to those, or the root proof alone. It offers a
+   piece that it had to pull at once, and any other when it can no longer be in transit.
+3. The subscriber pulls each piece from one publisher, at first from the nearest, and offers it in turn.
+
+Who may subscribe to whom is a pseudorandom function of the round. A node has about 16 subscribers,
+half drawn by stake and half uniformly, and serves them whatever other nodes have pulled. In networks of
+up to 16 equal nodes, every peer is a publisher.

@@ -49,3 +49,13 @@ Version 6 changes the chain id, and with it the proposers of every seed. So rand
 No job reaches `supply_overflow`; only unit tests do. The pool's CPU time for a plain payment was not measured before and after this change.
 
 A transaction of more than half a block does not fit after the half that the origins share. With `max_block_payments` of 100 and a flood, one of 64 entries that the proposers had not granted waited until the fifth block, when the backlog had drained. One that was granted before the flood was included within three blocks. Putting large due batches first changed nothing in the first case and was not needed in the second, so selection was left unchanged. This needs a block limit below about 128 entries. Random scenarios then [showed that it matters](bug-large-transaction-starved.md).
+
+## The rules in full
+
+| Mechanism | Rule |
+|---|---|
+| Size | A batch, window or share with any capacity takes one whole transaction. A proposer's limit is at least 64 entries, and a block *omits* only what would fit half the voter's limit. |
+| New accounts | All accounts and records of a transaction must fit `max_accounts` and the sender's allowance. A transaction of only freezes is exempt. |
+| Authorization | Peers check it on their finalized state. Unauthorized entries count against their origin, never against the named sender. They cause no penalty and are proposed, because admission may precede a signer change. |
+| Roles | The issuer and compliance have the best rank and need no account. The issuer has no allowance, and its balance does not count as money. |
+| Activation | A node drops batches with transactions, without a penalty, until its epoch has version 6. Repair then fetches them. |

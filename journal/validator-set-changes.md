@@ -112,3 +112,20 @@ The first version counted only from a completed recovery. In 800 fresh seeds, 90
 | 800812, 801144 | Packet loss and a flood, in one case with a third of stake down. In 800812 no confirm round of four slots in a row reached the node in time, and no handover was near. | They stopped failing through other changes; no rule was made for them. |
 
 At 23527e4, 12 of seeds 800000..802000 exceed a time limit, against 21 on 6266c6c, and none violates safety. The seeds now draw other faults and more slow uplinks, so the counts are not strictly comparable. The redrawn 800812 is among the 12. In 800509 a quorum returns to an unfinalized terminal block on 25 Mbit/s uplinks with 200 ms round trips. Its confirm round ends in the next slot, so the new epoch's first block is still too late, and has lag 5 for a second.
+
+## Corner cases of a handover
+
+Without a confirm round for the terminal block, the next slot has no block. The planner's prediction for a new set includes
+the time in which the largest node signs its votes, at 0.1 ms each, and sends them.
+
+A change may stay as far beyond a limit as the current set is. Nodes do not vote for a block with such a change. A finalized block is not checked, because the planner differs between releases.
+
+Handover proofs are never pruned, and only a smaller proof of the same header replaces one. A node that was wiped or has missed epochs gets them from any configured address or dialing peer, even if every identity has changed since. A replaced identity key gets those proofs and nothing else.
+
+A process whose key is in no set that it knows starts as an observer. Whenever a pending change adds it, or a handover changes its index, it executes the running binary again under the same process id.
+
+A receipt carries the handover proofs up to its epoch. One of epoch 0 has none, also in a terminal block.
+
+A node that replaces its identity key reconnects to its peers at the handover. If a rival change has just displaced the joining nodes, the new set can lose the slot of its recovery, and the next one's block, and payments that are due in them expire. After an outage, an unfinalized terminal block delays the next block by a slot, or by two on slow uplinks, where that block can then exceed the lag limit for a moment.
+
+While a node has an accepted change pending, its [acknowledgements](../docs/mempool.md#answers-to-a-submission) need holders in both the current and the next set, and one more slot until the expiry. While it reaches a quorum of the current set but at most a third of the new stake, it passes over terminal blocks, and for up to five blocks more until the batches that it has granted meanwhile are decided. A quorum's promise of that replaces the holders in the next set. A payment that it acknowledged earlier, and that is still pending, is handed over by its holders. A removed node reports `retirement.may_stop` once each such payment is finalized, or held by more than a third of the new stake. A change that lowers `max_block_payments` [waits](../docs/mempool.md#grants) up to five blocks for the backlog to fit.
