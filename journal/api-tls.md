@@ -33,3 +33,7 @@ A client that closes only its sending side looks like one that has gone. Plain H
 | From finality to the answer, p99, ms | 280, 113, 114 | 92, 81, 93 |
 
 The host was contended during the first run. The target of 450 µs was set on a faster machine, where the proxy took 1,320: the ratio is 3.7 against the target's 2.9, and the absolute figure is missed in two runs of three.
+
+## Key types
+
+The node takes RSA, ECDSA and Ed25519 keys. The command line and the Rust client accept RSA of at least 2,048 bits, P-256, P-384 and Ed25519, but not P-521. The TypeScript client uses its runtime's TLS; for browsers, choose P-256 or RSA.

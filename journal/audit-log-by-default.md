@@ -26,3 +26,7 @@ Zeros count as unwritten bytes, since the log is not fsynced. The test tears a l
 
 **Tests.** `audit_log::tests`, `recovery::a_rotated_audit_log_reveals_a_rollback`,
 `setup::generated_configurations_and_the_systemd_unit_keep_an_audit_log_outside_data_dir`.
+
+## Writing the log
+
+Lines are appended without an fsync. A file that does not end with an audit line is refused and left unchanged.

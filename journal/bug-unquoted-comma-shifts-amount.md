@@ -37,3 +37,7 @@ delimiter.
 **Test.** `no_row_with_unquoted_commas_is_misread`,
 `a_number_after_the_balance_is_accepted_where_the_header_announces_it`, and
 `a_well_formed_row_is_read_by_its_header_although_a_malformed_one_can_equal_it`.
+
+## The rule as built
+
+A row is refused, even if it fits the header, if it has a number of up to 3 digits directly after the balance, or any number after it while another column lies between account and balance. The exception is a header that announces the number, as in `account,name,balance,number` or `…,employee_id`.

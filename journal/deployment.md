@@ -56,3 +56,13 @@ a step back; it now uses `slotfin_stale`. In `promtool test rules`, the old rule
 cases, and the new ones in all 3.
 
 Each peer adds 8 series. Bytes sent and received remain totals.
+
+## Threads, priorities and signals
+
+- **Priorities.** On Linux, consensus keeps the process's niceness. Below it come proof verification,
+  HTTP, payment verification and snapshots. A thread for HTTP or payments is lowered only while it is
+  busy, unless it reads the disk.
+- **Threads.** Pool sizes follow the cores that the process may use, so `taskset` and cgroup quotas
+  apply. A node has one prover thread, up to four threads for signing, [four or more](../docs/aggregation.md#settings)
+  for verifying proofs, up to three for the network and up to eight for other parallel work.
+- **Signals.** SIGUSR1 and SIGUSR2 have no effect. SIGXFSZ fails the write as on a full disk: exit code 1, with the file's name.

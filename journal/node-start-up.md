@@ -73,3 +73,7 @@ and the wait for the next slot take up to 6 s, whatever the start costs.
 
 In `fleet/catch-up-many.toml` a killed node loaded 20 million wallets and 30 blocks in 2.6 s, and
 enabled signing 3.9 s after its start. [State differences](state-difference.md) has the first votes.
+
+## What a start checks
+
+With an empty `data_dir` the node verifies every validator's proof of possession, and caches the result in `validator-keys.{0,1}`. A start hashes an unchanged accounts file in the background; a mismatch then logs an error and fails the next start.

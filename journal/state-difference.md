@@ -58,3 +58,12 @@ A holder knows who asked for each part. When its uplink is full it arranges them
 | And servers report their backlog, ten seeds | 3.4 to 4.3 s | 4.1 to 4.4 MB |
 
 The first seed alone gave 4.1 s and hid the spread. Requests timed out while their answers were only queued, and a peer that has timed out is no longer followed. The roofline of a binary tree is two copies, or 3.0 s.
+
+## The difference as built
+
+Keys are only appended, so a node that is behind holds a prefix of them. For a page with such keys, a
+peer sends a bitmap of the accounts that may have changed, their balances, and any new accounts. For a page of
+records it sends the changed ones. Chunks of ids and records that the node holds are left out. The result must have the hashes in the summary.
+
+Each node keeps in memory the height of the last change of every account and record, so it needs no old state to
+serve a difference. If it has not executed or replayed all the blocks in question, it sends every balance.

@@ -109,3 +109,11 @@ depended on the shared reserve that the flooder had just taken.
   But `GOGC=2000` did not remove it. It is unexplained.
 - **A connection is HTTP/2 from its first request.** A burst of frames before that counted as a large HTTP/1.1
   head, and could close the connection. An intermittent test failure showed it.
+
+## The proxy as built
+
+`deploy/Caddyfile` forwards single
+payments, balances, waits for receipts and the statuses of up to 14 ids over shared HTTP/2 connections, so that those waits hold no
+connection of the node. Any other request, such as an event stream, holds one while it lasts. The file is written for Caddy 2.6,
+which cannot tell an HTTP/1.1 client's disconnect from a half-close. Such a client's abandoned wait therefore lasts until its answer,
+and its stream until the next events.
