@@ -58,6 +58,7 @@ change, and fails its limit of 12 s without.
 | The TypeScript and Python suites reserved ports on 127.0.0.1, and the Rust launchers, since nodes have a UDP socket, on a multicast address | Reading. A namespace for each test had hidden it, so later rounds shared one. | One address, and a test that compares the three |
 | A test polled a block until it was pruned. One request before the pruning kept it in the API's cache. | 1 of 6 with a slow `fsync` | Wait for `first_retained_height` |
 | Schemathesis put heights, slots and times from responses into later requests, despite its seed | Comparing the requests of two runs | Only its stateful phase uses responses. The requests for statements, changes and handovers are now equal in two runs. |
+| With `max_connections` of 1, a test's request for the metrics could replace the connection under test | 6 of 80 with aimed freezes | A limit of 16, and an assertion on the count of connections: 0 of 160 |
 | A pause of the process counted toward the peer's stall timeout | Aimed freezes, and reading | The halves of the timeout are separate timers |
 
 Nine simulations gave identical reports in separate processes with 1 and 7 threads. That was not compared across CPU features.
@@ -66,7 +67,7 @@ Nine simulations gave identical reports in separate processes with 1 and 7 threa
 
 These fail only if several freezes of over 1.5 s hit a test of a second or less, because they then reach a timeout of the product:
 `a_crossed_dial_does_not_end_the_preferred_dialer_s_session_however_late_it_starts` (5 of 14 with aimed freezes, also after the change of the stall
-timeout), `a_client_that_sends_a_whole_oversized_body_still_reads_its_413` and `one_connection_carries_waits_batches_and_blocks` (1 of 8 each).
-None failed in another mode.
+timeout) and `a_client_that_sends_a_whole_oversized_body_still_reads_its_413` (1 of 8).
+Neither failed in another mode.
 
 The scenarios kept the lag limit through freezes of up to 4 s, so the checker does not measure stalls of its host. A longer stall can fail them.

@@ -28,7 +28,8 @@ pub fn trust_loopback(config: ApiConfig) -> ApiConfig {
 
 #[tokio::test]
 async fn one_connection_carries_waits_batches_and_blocks() {
-    let config = ApiConfig { max_connections: 1.try_into().unwrap(), ..ApiConfig::default() };
+    // At the limit, a request for the metrics would replace the connection after an idle second.
+    let config = ApiConfig { max_connections: 16.try_into().unwrap(), ..ApiConfig::default() };
     let (server, client) = (TestServer::with_config(config), create_client());
     let payments: Vec<_> = (1..=1_000).map(|amount| create_payment(amount, 0)).collect();
     let batch = client.post(format!("http://{}/v1/payments/batch", server.address)).json(&payments);
@@ -49,6 +50,8 @@ async fn one_connection_carries_waits_batches_and_blocks() {
     server.wait_for_metric("slotfin_http_waits", 0).await;
     tokio::join!(join_all(payments[..200].iter().map(wait_for_payment)), async {
         server.wait_for_metric("slotfin_http_waits", 200).await;
+        // The other one asks for the metrics.
+        server.wait_for_metric("slotfin_http_connections", 2).await;
         server.node.finalize_block(payments.clone());
     });
     let block = forward_request(&client, &server, 1, "/v1/blocks/1").await;
