@@ -136,7 +136,8 @@ impl AttemptContext {
             (self.state.get_addresses(&self.peer), self.peer.address.lock().clone());
         let mut advertised = known.list_advertised();
         advertised.retain(|address| Some(address) != configured.as_ref());
-        let allows_unproven = schedule.admit_round(&advertised, Instant::now());
+        let allows_unproven =
+            schedule.admit_round(&advertised, Instant::now(), self.state.addresses.has_quorum());
         let advertised = advertised.into_iter().enumerate().filter(|(index, address)| {
             allows_unproven
                 || self.advertised_caches[*index].leads_to(address, |it| known.is_proven(it))

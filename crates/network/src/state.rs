@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     address_cache::AddressCache,
-    addresses::{AddressState, OpenExchange},
+    addresses::{AddressState, OpenExchange, ReturnedRecord},
     boot_registry::{Boot, BootRegistry, Verdict},
     class::{
         CONNECTIONS_PER_PEER, PerClass, TrafficClass, get_peer_quota_bytes, get_relay_quota_bytes,
@@ -54,6 +54,7 @@ pub(crate) struct Peer {
     pub address: Mutex<Option<String>>,
     pub address_cache: AddressCache,
     pub address_exchange: OpenExchange,
+    pub returned_record: ReturnedRecord,
     /// Where its last authenticated connection came from.
     pub last_source: Mutex<Option<IpAddr>>,
     /// Whether a later table lacks this peer, which ends its session task.
@@ -85,6 +86,7 @@ impl Peer {
             address: Mutex::default(),
             address_cache: AddressCache::default(),
             address_exchange: Mutex::default(),
+            returned_record: ReturnedRecord::default(),
             last_source: Mutex::default(),
             is_removed: watch::Sender::default(),
             received_markers: ReceivedMarkers::default(),

@@ -52,7 +52,7 @@ impl KnownAddresses {
         self.source.into_iter().chain(self.working_address.map(|working| working.ip()))
     }
 
-    fn find_record(&self, identity: NodeIdentity) -> Option<&AddressRecord> {
+    pub(super) fn find_record(&self, identity: NodeIdentity) -> Option<&AddressRecord> {
         self.record.as_ref().filter(|record| record.identity == identity)
     }
 }
@@ -105,7 +105,7 @@ impl AddressBook {
     pub fn from_saved(saved: SavedAddresses, now_ms: UnixMs) -> Self {
         let entries = saved.entries.into_iter().map(|entry| {
             let known = KnownAddresses {
-                record: entry.record.filter(|record| !is_in_future(record, now_ms)),
+                record: entry.record.filter(|record| !is_in_future(record.sequence, now_ms)),
                 working_address: decode_text(&entry.working_address),
                 source: decode_text(&entry.source),
             };
@@ -157,7 +157,7 @@ impl AddressBook {
         now_ms: UnixMs,
     ) -> bool {
         let stored = self.entries.get(&node).and_then(|known| known.find_record(record.identity));
-        !is_in_future(record, now_ms)
+        !is_in_future(record.sequence, now_ms)
             && stored.is_none_or(|stored| {
                 stored.sequence < record.sequence || is_from_signer && stored != record
             })
@@ -199,6 +199,6 @@ impl AddressBook {
     }
 }
 
-fn is_in_future(record: &AddressRecord, now_ms: UnixMs) -> bool {
-    record.sequence > now_ms.saturating_add(MAX_SEQUENCE_LEAD_MS)
+pub(super) fn is_in_future(sequence: UnixMs, now_ms: UnixMs) -> bool {
+    sequence > now_ms.saturating_add(MAX_SEQUENCE_LEAD_MS)
 }

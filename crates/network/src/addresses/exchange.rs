@@ -1,11 +1,18 @@
 //! Sends, requests and receives address records. They travel on a session's chain connection, if
 //! both releases support them.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom as _;
-use slotfin_types::{Hash, UnixMs};
+use slotfin_types::{Bitfield, Hash, UnixMs};
 use ssz::{Decode as _, Encode as _};
 use ssz_derive::{Decode, Encode};
 use tokio::{
@@ -15,7 +22,7 @@ use tokio::{
 
 use super::{
     AddressBook, KnownAddresses, SavedAddresses,
-    book::{MAX_REQUEST_ENTRIES, RequestEntry},
+    book::{MAX_REQUEST_ENTRIES, RequestEntry, is_in_future},
     record::AddressRecord,
 };
 use crate::{
@@ -35,7 +42,7 @@ const MESSAGE_BURST_COUNT: u32 = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
 pub(super) enum AddressMessage {
-    /// The sender's own record.
+    /// The sender's own record, or an earlier one of the receiver whose sequence is too high.
     Announcement(AddressRecord),
     Request(Vec<RequestEntry>),
     /// It is omitted if it would be empty.
@@ -46,6 +53,10 @@ pub(super) enum AddressMessage {
 pub(crate) struct AddressState {
     pub book: Mutex<AddressBook>,
     local_record: watch::Sender<Option<AddressRecord>>,
+    /// The highest sequence of this node's earlier records that peers have returned.
+    returned_sequence: AtomicU64,
+    /// Whether this node and its sessions held a quorum, at most `REQUEST_INTERVAL` ago.
+    has_quorum: AtomicBool,
     next_answer_time: Mutex<Instant>,
 }
 
@@ -54,24 +65,36 @@ impl AddressState {
         Self {
             book: AddressBook::from_saved(saved, now_ms).into(),
             local_record: watch::Sender::default(),
+            returned_sequence: AtomicU64::new(0),
+            has_quorum: AtomicBool::new(false),
             next_answer_time: Instant::now().into(),
         }
     }
 
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum.load(Ordering::Relaxed)
+    }
+
     /// Signs this node's record at the start, and then if its identity or its addresses have changed,
-    /// or its clock has been set back.
+    /// or if peers would drop it or prefer an earlier one.
     pub fn update_local_record(&self, table: &PeerTable, chain_id: &Hash, now_ms: UnixMs) {
         let addresses = &table.address_settings.advertised;
+        let returned_sequence = Some(self.returned_sequence.load(Ordering::Relaxed))
+            .filter(|sequence| !is_in_future(*sequence, now_ms));
         self.local_record.send_if_modified(|record| {
             let is_outdated = record.as_ref().is_none_or(|record| {
                 record.identity != table.identity
                     || record.list_addresses() != *addresses
-                    || record.sequence > now_ms
+                    || is_in_future(record.sequence, now_ms)
+                    || returned_sequence >= Some(record.sequence)
             });
             if is_outdated {
                 let signer = (table.identity, &table.identity_key);
+                let last_sequence = (record.as_ref().map(|record| record.sequence))
+                    .filter(|sequence| !is_in_future(*sequence, now_ms));
+                let sequence = now_ms.max(last_sequence.max(returned_sequence).unwrap_or(0) + 1);
                 *record =
-                    Some(AddressRecord::sign_addresses(signer, chain_id, now_ms.max(1), addresses));
+                    Some(AddressRecord::sign_addresses(signer, chain_id, sequence, addresses));
             }
             is_outdated
         });
@@ -100,6 +123,16 @@ impl NetworkState {
         );
     }
 
+    fn update_quorum(&self) {
+        let (table, spec) = (self.get_table(), self.sets.get_latest());
+        let peers = table.peers.values().filter(|peer| peer.is_connected()).map(|peer| peer.node);
+        let indexes = peers.chain([self.node]).map(|node| node.to_usize());
+        let nodes =
+            Bitfield::from_iter(indexes.filter(|index| *index < spec.membership.node_count()));
+        let has_quorum = spec.membership.is_quorum(spec.membership.sum_node_stake(&nodes));
+        self.addresses.has_quorum.store(has_quorum, Ordering::Relaxed);
+    }
+
     /// Applies `edit_entry` unless `peer` is an observer, whose index is not stable.
     pub fn update_addresses(&self, peer: &Peer, edit_entry: impl FnOnce(&mut KnownAddresses)) {
         if self.get_table().is_member(peer) {
@@ -122,10 +155,14 @@ pub(crate) struct AddressExchange {
     output: mpsc::Sender<Vec<u8>>,
     /// The peer's last request. A new one replaces it.
     received_request: watch::Sender<Vec<RequestEntry>>,
+    returned_record: watch::Receiver<Option<AddressRecord>>,
     /// Whether the peer may send an answer, whose verification is costly.
     is_answer_expected: Mutex<bool>,
     rate_limit: RateLimit,
 }
+
+/// An earlier record of a peer, until the peer has announced a higher sequence.
+pub(crate) type ReturnedRecord = watch::Sender<Option<AddressRecord>>;
 
 /// A peer's exchange, while it has one.
 pub(crate) type OpenExchange = Mutex<std::sync::Weak<AddressExchange>>;
@@ -137,6 +174,7 @@ impl AddressExchange {
         let exchange = Arc::new(Self {
             output,
             received_request: watch::Sender::default(),
+            returned_record: peer.returned_record.subscribe(),
             is_answer_expected: Mutex::new(false),
             rate_limit: RateLimit::with_burst(1, MESSAGE_BURST_COUNT),
         });
@@ -148,6 +186,7 @@ impl AddressExchange {
     pub async fn send_messages(&self, state: &NetworkState) -> Infallible {
         let mut local_record = state.addresses.local_record.subscribe();
         let mut request = self.received_request.subscribe();
+        let mut returned_record = self.returned_record.clone();
         local_record.mark_changed();
         request.mark_changed();
         loop {
@@ -155,6 +194,10 @@ impl AddressExchange {
                 biased;
                 _ = local_record.changed() => {
                     let Some(record) = local_record.borrow_and_update().clone() else { continue };
+                    AddressMessage::Announcement(record).as_ssz_bytes()
+                }
+                _ = returned_record.changed() => {
+                    let Some(record) = returned_record.borrow_and_update().clone() else { continue };
                     AddressMessage::Announcement(record).as_ssz_bytes()
                 }
                 _ = request.changed() => {
@@ -185,7 +228,13 @@ impl AddressExchange {
             Ok(AddressMessage::Announcement(record)) => {
                 // The record of a rotated identity can precede the end of the session.
                 if record.identity == peer.identity {
+                    return_preferred_record(state, peer, &record);
                     store_record(state, record, true)?;
+                } else if record.identity == state.get_table().identity {
+                    if !record.is_valid(&state.spec.chain_id) {
+                        return Err(ConnectionError::InvalidAddressMessage);
+                    }
+                    state.addresses.returned_sequence.fetch_max(record.sequence, Ordering::Relaxed);
                 }
             }
             Ok(AddressMessage::Request(entries)) if entries.len() <= MAX_REQUEST_ENTRIES => {
@@ -203,6 +252,18 @@ impl AddressExchange {
         }
         Ok(())
     }
+}
+
+/// Sends the stored record of `peer` back to it while nodes without a session would prefer that record
+/// to `announced`. A wrong clock at either signing causes that.
+fn return_preferred_record(state: &NetworkState, peer: &Peer, announced: &AddressRecord) {
+    let known = state.get_addresses(peer);
+    peer.returned_record.send_if_modified(|returned| {
+        let earlier = returned.iter().chain(known.find_record(peer.identity));
+        let preferred = earlier.filter(|it| it.sequence >= announced.sequence && *it != announced);
+        *returned = preferred.max_by_key(|record| record.sequence).cloned();
+        returned.is_some()
+    });
 }
 
 /// Ignores a `record` that is outdated, in the future, or not a member's. Fails if it is invalid.
@@ -239,6 +300,7 @@ pub(crate) async fn request_missing_records(state: Arc<NetworkState>) {
         sleep(REQUEST_INTERVAL).await;
         let (table, mut random) = (state.get_table(), rand::rng());
         state.renew_local_record();
+        state.update_quorum();
         let missing = (table.peers.values())
             .filter(|peer| !peer.is_connected() && table.is_member(peer))
             .map(|peer| (peer.node, peer.identity));

@@ -13,7 +13,8 @@ mod tests;
 pub use book::SavedAddresses;
 pub(crate) use book::{AddressBook, KnownAddresses};
 pub(crate) use exchange::{
-    AddressExchange, AddressState, MAX_MESSAGE_BYTES, OpenExchange, request_missing_records,
+    AddressExchange, AddressState, MAX_MESSAGE_BYTES, OpenExchange, ReturnedRecord,
+    request_missing_records,
 };
 pub use policy::{AddressSettings, find_private_network};
 pub(crate) use policy::{UnprovenSchedule, is_address_allowed};

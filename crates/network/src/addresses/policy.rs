@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
+/// Replaces `MAX_INTERVAL` while this node lacks sessions with a quorum, which a minority cannot cause.
+const MAX_INTERVAL_WITHOUT_QUORUM: Duration = Duration::from_secs(2);
 /// Changed addresses are dialed at once, but at most this often.
 const CHANGE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -54,12 +56,13 @@ pub(crate) struct UnprovenSchedule {
 
 impl UnprovenSchedule {
     /// Whether to dial `addresses` at `now`. If so, it counts that round.
-    pub fn admit_round(&mut self, addresses: &[String], now: Instant) -> bool {
+    pub fn admit_round(&mut self, addresses: &[String], now: Instant, has_quorum: bool) -> bool {
         if addresses.is_empty() {
             return false;
         }
+        let max_interval = if has_quorum { MAX_INTERVAL } else { MAX_INTERVAL_WITHOUT_QUORUM };
         let interval = match self.last_round {
-            Some((time, interval)) if now < time + interval => {
+            Some((time, interval)) if now < time + interval.min(max_interval) => {
                 if addresses == self.addresses
                     || self.last_early_round.is_some_and(|time| now < time + CHANGE_INTERVAL)
                 {
@@ -69,7 +72,7 @@ impl UnprovenSchedule {
                 interval
             }
             Some((time, interval)) if now < time + 2 * MAX_INTERVAL => {
-                MAX_INTERVAL.min(2 * interval)
+                max_interval.min(2 * interval)
             }
             _ => MIN_INTERVAL,
         };

@@ -126,7 +126,7 @@ fn list_rounds(seconds: impl Iterator<Item = u64>, get_port: impl Fn(u64) -> u64
     let (mut schedule, start) = (UnprovenSchedule::default(), Instant::now());
     let admit_round = |second: &u64| {
         let addresses = [format!("a:{}", get_port(*second))];
-        schedule.admit_round(&addresses, start + Duration::from_secs(*second))
+        schedule.admit_round(&addresses, start + Duration::from_secs(*second), true)
     };
     seconds.filter(admit_round).collect()
 }
@@ -140,6 +140,16 @@ fn unproven_addresses_back_off_to_a_minute_whatever_their_signer_does() {
     assert_eq!(list_rounds((0..70).chain(200..205), |_| 1)[6..], [63, 200, 201, 203]);
     let flood_rounds = list_rounds(0..700, |second| second);
     assert_eq!(flood_rounds.iter().filter(|second| **second >= 100).count(), 60);
+}
+
+#[test]
+fn unproven_addresses_are_dialed_every_two_seconds_while_the_node_lacks_a_quorum() {
+    let (mut schedule, start) = (UnprovenSchedule::default(), Instant::now());
+    let rounds = (0..110).filter(|second| {
+        let has_quorum = !(70..76).contains(second);
+        schedule.admit_round(&["a:1".into()], start + Duration::from_secs(*second), has_quorum)
+    });
+    assert_eq!(Vec::from_iter(rounds.skip(6)), [63, 70, 72, 74, 76, 80, 88, 104]);
 }
 
 /// All nodes start at once, with the same three seeds, and every third withholds its answers. A

@@ -2,7 +2,10 @@
 
 use std::{
     net::{SocketAddr, TcpListener},
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use slotfin_network::{AddressSettings, NetworkSetup, SavedAddresses, WireRevision};
@@ -155,6 +158,39 @@ fn a_record_from_the_future_does_not_block_a_later_one() {
 }
 
 /// An address message would end the connection of that release.
+/// Node 2 advertises nothing, and learns only from node 0 where node 1 has moved.
+#[test]
+fn a_moved_node_is_found_although_its_earlier_record_has_a_higher_sequence() {
+    const NOW_MS: u64 = 3_600_000;
+    for (clock_before_ms, clock_after_ms) in [(NOW_MS + 300_000, NOW_MS), (NOW_MS, 1)] {
+        let mut nodes = vec![start_node((0, 3), &[], |it| it.read_clock = Box::new(|| NOW_MS))];
+        nodes.push(start_node((2, 3), &nodes, |setup| {
+            setup.read_clock = Box::new(|| NOW_MS);
+            setup.address_settings.advertised.clear();
+        }));
+        let silent_listener = bind_listener();
+        let old_address = silent_listener.local_addr().unwrap();
+        let original = start_node((1, 3), &nodes[..1], |setup| {
+            setup.read_clock = Box::new(move || clock_before_ms);
+            setup.address_settings = create_settings(&[old_address]);
+        });
+        for node in &nodes {
+            wait_for_saved_addresses(node, &[old_address]);
+        }
+        drop(original);
+        wait_until(|| count_peers(&nodes[0]) == 1);
+
+        let clock_ms = Arc::new(AtomicU64::new(clock_after_ms));
+        let clock = clock_ms.clone();
+        nodes.push(start_node((1, 3), &nodes[..1], |setup| {
+            setup.read_clock = Box::new(move || clock.load(Ordering::Relaxed));
+        }));
+        wait_until(|| count_peers(&nodes[0]) == 2);
+        clock_ms.store(NOW_MS, Ordering::Relaxed);
+        wait_for_mesh(&nodes);
+    }
+}
+
 #[test]
 fn a_release_without_records_keeps_its_sessions_with_those_that_exchange_them() {
     let mut nodes = vec![start_node((0, 5), &[], |_| {})];
