@@ -10,7 +10,7 @@
 
 **Failed attempt.** Also deferring a large target's body for a slot, if the last state had been slow, let 2 of the 12 seeds pass. It delays a node that the quorum needs, so it was not kept.
 
-**Open.** The holder's uplink is idle for half of the time, because it redirects requests to a peer with half its rate. Left to try: redirect by the peers' rates.
+**Open then**, and [since addressed](catch-up-on-slow-links.md). The holder's uplink is idle for half of the time, because it redirects requests to a peer with half its rate. Left to try: redirect by the peers' rates.
 
 A wiped voter behind three handovers is also late, with slots of 2 s and 30% loss on a third of its peers. It gets the handovers in 1.1 s and the state in 1.8 s more. R7's wait then takes 6 s of the 8 s allowed. Left to try: prefer peers without loss for the certificate and the state.
 

@@ -98,7 +98,7 @@ holder, whose link is busy for four slots; each difference ends one block below 
 
 ## 8,000 seeds at 14f0e6e and shortly before
 
-None violated safety. 11 exceeded the lag limit, which is no better than the 9 of 10,000 above, and far from the target of 5 in 20,000. None is traced.
+None violated safety. 11 exceeded the lag limit, which is no better than the 9 of 10,000 above, and far from the target of 5 in 20,000. They were [traced later](catch-up-on-slow-links.md).
 
 | Seeds | Flags | Failing |
 |---|---|---|

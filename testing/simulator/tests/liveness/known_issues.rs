@@ -55,7 +55,7 @@ fn known_issue_finality_continues_while_the_quorum_needs_slow_nodes() {
 #[test]
 #[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_beside_conflicting_batches_on_slow_uplinks() {
-    check_file("conflicting-batches", NODE, &Options::default(), remove_byzantine_faults);
+    check_file("conflicting-batches", NODE, &Options::default(), remove_uplink_limits);
 }
 
 #[test]

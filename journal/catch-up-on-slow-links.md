@@ -1,0 +1,81 @@
+# Catching up with a burst on slow links
+
+**Problem.** 13 of the 20 seeds that failed in [two sweeps](simulated-forks.md#10000-seeds-at-58ab8a9) of 18,000 had a burst or a flood, mostly on 20 or 50 Mbit/s, and most
+of those a node outside the quorum that caught up too slowly. None of the traced causes needs a change to a rule of consensus.
+
+**Method.** `--trace=slotfin_simulator::network=trace,slotfin_chain=trace` prints each frame's departure and each request for a part. Sums by sender, receiver and kind showed
+what filled each uplink. Each failing scenario then ran under six seeds. All figures are from the simulator.
+
+## What the traces showed
+
+| Seed | Finding |
+|---|---|
+| 4022383 | A node abandoned each body when the next target arrived, or kept one of 26 MB that a state of 5 MB would have skipped. It knew only one later target. |
+| `slow-catch-up` | The headers and the summary for the next state took 2.9 s: they waited for the window of the obsolete body, and were requested first from idle peers that lacked them. |
+| `slow-catch-up` | The holder counted its backlog at half its rate, and kept redirecting to a peer with half its uplink. That peer's backfill then filled the holder's link, while two nodes still waited. |
+| 4021563 | Four slow nodes relayed through one node that was a quorum. Its confirmation opened their windows, so they admitted more than it could upload, and its queue held batches for slots. |
+| 4000460 | Repair had 15 of 16 bytes and starved the broadcasts, which caused more repair. In the worst slots a quarter of the received payments were duplicates. |
+| 4021638 | Five nodes fetched 79,000 payments as blocks from one holder, because a state needed 65,536 skipped ones on any link. |
+
+## The rules, and what each gains
+
+Each row turns one rule off, and gives the failing runs of 18: `slow-catch-up`, `overtaken-sync` and `relay-is-a-quorum` under six seeds. With all rules 1 fails; the eight seeds before them had 23 of 24.
+
+| Rule | Without it |
+|---|--:|
+| A sync moves to a later state only if that and one body are smaller than what it still lacks, and its headers follow every target | 7 |
+| A slow origin's window waits for two other holders, and so for a copy from its relay | 6 |
+| A holder counts its backlog at 89% of its rate, not 50% | 5 |
+| Headers and summaries do not wait for large parts, and are requested from holders first | 3 |
+| A holder with spare capacity offers it to the redirected peers in turn | 3 |
+| A state is used from the payments that the link carries in 250 ms | 1 |
+| Backfill has the priority of batches | 1 |
+| So has the repair of batches that no proposal names | 1 |
+| Timeouts of batch requests include a burst of proofs | 1 |
+| A body of over two slots waits for the next finality | 1 |
+
+**The last five rows show no gain of their own here.** They came from other traces, and were not turned off singly on those. The first of them is measured in the chain's tests: 15 nodes
+that sync 3.8 MB from one holder finalize after 2.6 s instead of 3.6, but have their whole history after 5.9 s instead of 3.6. The table predates the two limits on offers below.
+
+## Results
+
+| Failing runs | 23796ab | With these rules |
+|---|--:|--:|
+| 17 scenarios with bursts or floods that had failed, six seeds each, of 102 | 39 | 9 |
+| Their seconds above the limit | 145 | 22 |
+| The 11 failing seeds of 4000000 to 4025000 | 11 | 5 |
+| The 219 scenarios with a burst among the fresh seeds 5000000..5010000, every second one with `--changes` (not significant) | 3 | 1 |
+| 450 other scenarios with slow links from those seeds, with the chain's rules only | not run | 0 |
+
+The first three rows are biased: the scenarios were chosen for failing, and any retiming makes some pass. `burst-at-handover`, `slow-local-proving` and `delay-and-loss` passed 20 of 20 seeds
+shortly before the final version, and are regression tests now; the last two already passed eight before. `slow-catch-up` and `proposal-overload` each failed 1 of 20, by under a second, and the
+final version fails `slow-catch-up` in 2 of 6. `conflicting-batches` fails 2 of 8, `false-pre-votes-and-skew` 3 of 8 and `slow-needed-nodes` 1 of 8. None has an arithmetic proof.
+
+24 uneven nodes on 25 Mbit/s keep lag 1 on ten seeds, with a p99 of 7.1 to 7.5 s. Nodes of one core under 200,000 tx/s keep a lag of at most 2 on three seeds, with no overdue payment.
+`--changes --seed 9920430` starts, and then reaches lag 5 after a kill of a third and two changes; that is not traced.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Offers without conditions | The holder of those 15 nodes sent 22 MB instead of 4. Backfill used the offers without counting toward the backlog; without that it was 8 MB. They now end only redirects of a sync that are 1 s old: 7 MB. |
+| Small requests without any window | Runs of 2,048 headers on 1 Mbit/s no longer linked a long gap in time. Small requests now share a window among themselves. |
+| All answers to nodes without stake at the priority of batches | Two of six runs of `conflicting-batches` broke a check other than liveness, which was not traced. |
+| Growing timeouts for pulls of certificates | In 4021214 one node was sent a certificate of 5.8 MB five times. But that seed did not improve, and a withholder then delays pulls: lag 3 in 6 of 12 seeds instead of 4. |
+| A roster without a quorum plans with all nodes on limited links, not with raw votes | 4021214: 2 of 6 instead of 4. That is not significant, and the planner promises no jobs for dead nodes. It belongs in the proposer's roster. |
+
+The code of these five is not kept; each was a few lines.
+
+## Open, by cause
+
+| Seeds | Cause | Next |
+|---|---|---|
+| 4021214, 4001880 | A round ends on raw votes at 25 Mbit/s, after a roster from a partition or with two hosts. Its certificate has 5.8 MB, and each needed node that lacks one piece pulls all of it, because its tally forgets the round after a slot. | Keep an uncertified round's pieces, and send only the missing ones. Let hosts prove their own votes when the plan is raw. |
+| 4022753 | The only holder has restarted and has no measured rate for four slots. So it redirects nothing, and serves nine nodes itself. | Give the chain the typical rate until then. One trial passed this seed, but 3001161 had 3 of 6 instead of 1. |
+| 4022001 | With slots of 2 s on 25 Mbit/s and liars, three certificates in a row arrive a slot late, so no vote has the previous slot as its source. | The wait for a late round does not apply where raw votes fit an interval. Not tried. |
+| 4021638 | The chain now resumes two slots earlier, but the only holder of about 60,000 acknowledged payments needs 15 s to upload them four times. | Repair through redirects, as for bodies |
+| 5007402, `conflicting-batches` | Three to five nodes need two blocks of 40,000 to 100,000 payments from one or two holders at 20 Mbit/s. | A node holds most batches of some of these blocks, and still downloads their whole bodies. |
+| 3002896 | Most uplinks fall from 1,000 to 5 Mbit/s during a partition, and stay unmeasured for slots. | Not traced further |
+
+**Tests.** `a_sync_that_large_blocks_overtake_ends_in_time`, `slow_nodes_admit_no_more_than_their_relay_uploads`, `a_slow_sync_does_not_advance_by_one_block_for_each_state`,
+`nodes_serve_each_other_a_state_and_then_the_skipped_blocks`, `a_background_answer_follows_other_answers_and_earlier_batches`.
