@@ -47,3 +47,20 @@ The messages are segments of the chain connection, not packets, so no state mach
 - The simulator has no addresses, and no real network above 16 nodes has started from seeds.
 - If all members move at once, somebody must edit a list.
 - A copy of `data_dir` knows the real peers. An empty `network.peers` no longer isolates a test of a restore.
+
+## The rules in full
+
+A node signs its [`network.advertise`](../docs/configuration.md#network) with its identity key, the chain id and its clock as the sequence, and sends that record
+to each peer that connects. While members lack a session, it asks one random peer for their newer records every 500 ms. So one
+reachable member in `network.peers` is enough, also for an observer. Records and working addresses are saved in `data_dir`.
+
+| Address | Dialed |
+|---|---|
+| Its entry in `network.peers`, and the last one that worked | As above. Both stay with the node's index across a key rotation. |
+| Advertised, on a host that has proved the peer's identity, as a listener or as a dialer | As above. |
+| Advertised, on any other host | After 1 s, doubling up to 60 s, or up to 2 s while the node lacks sessions with a quorum. A change of the record adds one attempt, at most every 10 s. |
+| Advertised, and resolved to a private, loopback, link-local or multicast address | Only within `network.private_networks`. |
+
+A record replaces one with a lower sequence, and any other if its signer sends it. The signer then gets the replaced record back, and signs a higher sequence. One that is over 10 minutes ahead is dropped. An invalid signature closes the connection.
+A node answers requests with at most 256 KiB a second. In a model of 1,000 nodes that start from three seeds, a third of which answer nothing, all know each other
+after 10 s. A node then has sent 350 KB on average, and a seed 6.4 MB (`cargo test -p slotfin-network a_thousand_nodes -- --ignored --nocapture`).

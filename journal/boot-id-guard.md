@@ -37,3 +37,17 @@ These were compared by counterexample. The chosen rule is tested on such sequenc
 A peer's list of refused boot ids is in memory. A node with at least two thirds of stake [never exits](bug-large-node-never-exits.md);
 its old process is only disconnected. If two processes run at once and the newer one's clock is behind
 the older one's start time, the newer one exits.
+
+## Clocks that are set back, and suspended machines
+
+A node that restarts with its clock set back has an earlier start time than its predecessor. Peers
+accept it as soon as the predecessor's session has ended. If that session is still alive after 15 s,
+or the uptimes show that the newcomer started first, two processes are running, and the one with the earlier start time is refused.
+
+A peer that has seen only the replacement can still take the original for the newer process: if the original's start time is the later one,
+or its machine was suspended, which stops its uptime. It then refuses the replacement, which logs `the peer knows a newer process`,
+until the original's session ends. Stop the original for good. If the replacement has exited with code 3, [start it again](../docs/runbook.md#a-node-exits-with-code-3).
+
+Signing does not depend on these refusals, which peers forget when they restart: [leases](../docs/protocol.md#leases) keep two processes apart.
+That needs a node with less than a third of stake, because two processes of a larger one can each have a quorum.
+See [two processes with one key](../docs/protocol.md#two-processes-with-one-key).

@@ -103,3 +103,18 @@ With five sites 200 ms apart on top, which broke the lag limit in most runs, fou
   Spacing the copies of small chunks, or a code with a sliding window, should help.
 - A slow uplink with loss gains nothing once it is measured. Coding it needs a scheduler that charges repair bytes, and tells congestion from random loss.
 - The CPU cost at 1,000 nodes with lossy paths, and the throughput of a coded path at 100,000 tx/s, were not measured.
+
+## The rules in full
+
+One lost TCP segment delays its whole connection by a round trip. So after a retransmission that was no duplicate, on a path of at least 50 ms of round trip,
+a node sends its chunks to that peer as Reed-Solomon coded UDP datagrams, until 256 packets for each loss, or 16 s, pass without one.
+A chunk of `k` shards of up to 1,184 bytes gets `3 + (k + 2) / 5` repair shards. The chain class, the first 5 s of a session, and uplinks
+[measured](../docs/network.md#upload) below 192 Mbit/s stay on TCP.
+
+| Concern | Rule |
+|---|---|
+| Firewalls | Datagrams use the UDP port of `network.listen`, and go only to the IP address of the TCP connection. Both sides send, so a stateful firewall or NAT usually needs no rule. Until datagrams are reported, every chunk also travels over TCP. |
+| Authentication | ChaCha20-Poly1305, with keys exported from the connection's TLS session. Replays have no effect. |
+| Failure | A chunk that is not reported within 1.25 round trips and 150 ms is sent over TCP. |
+| Congestion | A path stays on TCP while its round trip exceeds its least one by over 50 ms and by over half. The least one rises by 1 ms a second, so a longer route counts as a queue for some minutes. A connection sends 1.25 to 2.5 MiB in a round trip. Repaired loss does not lower that, but three close timeouts halve it. Below 80 KiB, the path returns to TCP for 15 s, doubling up to 8 minutes. |
+| Memory | A connection holds at most 2 MiB of unreported chunks, and 4 MiB of received shards. Beyond 64 MiB of shards in all, each has an equal share of that. Set `net.core.rmem_max` and `wmem_max` to at least 4 MiB for the UDP socket. |

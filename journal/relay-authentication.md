@@ -42,3 +42,16 @@ In the simulator, random seeds 0 to 999 passed, and the report of `fleet/regions
 - An invalid proposal does not block its origin, which has 16 verifications in a slot.
 - A node whose clock is more than 2 slots off relays nothing, and its own relayed packets are dropped. Pulls and repair replace them.
 - With 21 nodes, a proposal above 25 KiB is relayed. During a rolling upgrade, an older node would close the session that carries it, and reconnect.
+
+## Quotas of a relay
+
+| Relayed packet | Reaction |
+|---|---|
+| Invalid signature | The sender's connection is closed, with a warning. |
+| A duplicate, or more than 2 slots from the receiver's slot | Dropped without verification. |
+| The origin has 4,096 packets of that class in those slots | Dropped without verification. |
+| In this slot the node has forwarded 8 MiB of the origin's control packets, 128 MiB of its batches, or 32 MiB of another class | Delivered, and not forwarded. |
+| The send queue is short of space | Not forwarded. Relayed packets fill at most half of a queue, and an origin must leave as much of that half free as it occupies. |
+
+An origin's queued packets beyond 512 KiB, or less with over 8 children, wait behind the relay's own packets and
+behind smaller backlogs of the same priority. Such control packets count as votes.

@@ -90,3 +90,32 @@ the counts and the CPU time more than the durations.
 Left as it is: crossed dials can still end a new session, which is the likely cause of those that
 remain. Resolving 999 host names at once starts about 120 threads. A limit on them would let names
 that time out delay all others.
+
+## Timeouts of a session, and injected loss
+
+| Event | Reaction |
+|---|---|
+| Connection refused or closed | Redial after 50 ms, doubling up to 800 ms. A host name is resolved again after 5 s; its last addresses are used while the resolver fails or takes over 0.5 s. At most 16 look-ups younger than 50 ms run at once. |
+| No answer to a SYN | One SYN a second. |
+| Data sent, and nothing received for 2 s plus twice the handshake's round trip (at most 6 s) | The connection is replaced. A receiver acknowledges data within 400 ms. |
+| The accepting side loses a data connection | It asks the dialer for a new one, on the control connection. |
+| A data connection is absent for 10 s, or for 5 s and three failed attempts | The session ends, and both sides dial. |
+| Both sides dial at once | They keep the connection of the higher index. |
+| The peer reads nothing for 10 s | The connection is replaced. |
+| Nothing received | A keepalive after 4 s on the control connection, after at most 30 s on the others. |
+| A handshake takes 5 s | It is dropped. |
+| More than 128 handshakes, plus four for each peer | The IPv4 address or IPv6 /64 with the most loses its least advanced one. Peers' addresses are spared while others have over 64. |
+
+The timeouts grow with the network: at 1,000 nodes a handshake may take 15 s, silence 4 s, and a keepalive is due after 8.8 s or a minute.
+Above 128 nodes, data requests no acknowledgement for up to 4.8 s after its connection has received anything.
+
+A node starts at most 40 attempts at a session a second, after a burst of 64. TLS handshakes have a thread of their
+own, so established sessions do not queue behind them.
+
+After a [late round](../docs/protocol.md#late-rounds), small `Control` packets also travel in the consensus and chain classes, which
+keeps the lag limit on lossy paths without datagrams.
+
+| Key of the fault file | Effect |
+|---|---|
+| `loss_percent` | Each 1,448-byte segment is lost with this probability, and delays the stream by a round trip, or by a retransmission timeout (200 ms plus a round trip, doubling) if no segment follows it. The congestion window is not modelled, so real loss costs more throughput. A datagram is dropped with this probability. |
+| `upload_mbit_s` | Caps the total upload, repair shards included. Connections share it equally, behind a queue of 50 ms. |

@@ -127,3 +127,37 @@ a recovery in 20 s instead of 12, and the lowest rate under heavy jitter is the 
 values remain the goal.
 
 They were restored with the [fix for loss and jitter](bug-fast-link-measured-as-slow.md). [Another fix](bug-peers-steer-upload-estimate.md) bounds the first two limits above.
+
+## The rules of the rate in full
+
+A packet that is queued or in flight to a peer is not queued again. A requested batch, proof or
+certificate is dropped if it waits for a second.
+
+A socket takes at most 16 KiB beyond what TCP has sent (`TCP_NOTSENT_LOWAT`), and a blocked connection gets no
+further bytes. So the backlog of a slow link or a slow peer stays in the queue, where it keeps its order and can expire.
+
+The rate starts at 1,000 Mbit/s. About a second after its peers connect, a node loads its link for up to 2 s with 4 to 16 MiB
+of padding, at the lowest priority. The rate then follows the sockets and the acknowledged markers:
+
+| The rate | When |
+|---|---|
+| Rises | Acknowledgements prove that more has crossed the link. A waiting queue tests for that with a short burst every 1 to 3 s. An idle link below 500 Mbit/s is tested with padding, which takes 2% of it, or up to 11% at long round trips. |
+| Falls to 80% of the rate of the sockets | The sockets to many peers have refused writes for 60 ms plus two round trips, and *queue probes* were delayed by 25 ms throughout. Those are packets of 32 bytes on idle connections, which slow start, loss on other connections and slow readers do not delay. |
+| Falls to the rate of the markers | Markers to many peers waited at least 100 ms in a queue that grew. The first 2 MiB of a connection do not count while queue probes arrive at once. |
+
+*Many peers* are over a third of all, or two thirds of the recipients of bulk data, by count and by stake. So peers with little stake can
+lower the rate only while such data goes to six or more of them, and to hardly any others. A transfer to one of several peers
+measures nothing, because its receiver may be the limit.
+
+Loss and jitter stall a connection, whose bytes then arrive at once. After such a stall, a peer's delay counts
+only from twice its duration, so a slow link with loss is measured later, or only under a longer queue.
+
+A link that never delays packets that long is not measured, and `uplink.measured_mbit_s` in the
+[status](../docs/api.md#node-status) stays null. Marker ids cannot be guessed. A peer that lies about its receive times can raise the rate to twice that of the link,
+which weakens the priorities until other peers' markers are late. To leave part of a link to other
+programs, set the ceiling [`link_mbit_s`](../docs/aggregation.md#settings). Control packets can exceed it.
+
+The lag limit needs a vote round that ends within its slot. At 4,096 validators on 16 nodes, a node uploads 1.9 MB of proofs in a
+round, and proving takes about 1 s. The other 3 s of a 4 s slot thus need **5 Mbit/s** of payload, at which the simulator keeps a lag of 3 without faults or load.
+With headers and its own margins, the planner fits a round into its slot **from 7 Mbit/s**. On a slower link, use longer slots or fewer validators.
+[`slotfin plan`](../docs/aggregation.md#the-planner) prints the minimum of any network as `min_link_mbit_s`.
