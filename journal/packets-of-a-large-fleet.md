@@ -23,8 +23,9 @@ Each write to an idle connection also causes a TCP acknowledgement. A node recei
 | **At 3,000 / 9,000 tx/s** | | **13,600 / 15,200** | **7,600 / 8,500** |
 
 So the messages of consensus were a quarter of the idle packets, and signals about connections over 40%. The healthy rate, 2,100 a second, does not explain
-the observed 6,750 for each node. The rest came from reactions to lateness, and perhaps from the MTU: 256 idle nodes had sent 3,700 segments a second each,
-where 160 with an MTU of 65,536 send 565.
+the observed 6,750 for each node. We blamed reactions to lateness, and then the MTU: 256 idle nodes on separate machines had sent 3,700 segments a second each,
+where 160 on one machine send 565. **The count is too low for separate machines, and we do not know why**: with all changes and an MTU of 60,000, a node of 1,000
+[sent 12,000](real-fleets.md#1000-nodes-second-run) at 3,000 tx/s. That network did start.
 
 ## Changes
 
@@ -62,6 +63,14 @@ In a third, the host took up to half of the CPU time, and neither finished; only
 
 At this size the quiet period is only 320 ms, and the batch periods are unchanged. So the gain is probably that of the rules on congestion. Loopback loses
 nothing, and yet the older build coded its paths.
+
+## 4,096 nodes
+
+205 simulated nodes with a weight of 20 and four cores, 3,000 tx/s for 44 s, one run. It **fails**: four nodes reach a lag of 4 to 6, and p99 is 8.5 s. But every slot is finalized, on the median node
+at 2.8 to 3.7 s, where it [had been 3.7 to 4.4](digests.md#4096-nodes-do-not-work-yet), and at 2.2 s without payments. Direct requests fell from 1,000 to 2,000 in a slot to 100 to 550.
+
+The limit is still the transport of control packets, with 2.6 to 4.0 s of CPU time in a slot, and 2.4 s without payments. Probes and answers are 6,000 of its packets, and announcements 2,000, or up to 9,400
+when late votes are broadcast. 512 nodes with a weight of 8 did not get enough CPU time to start.
 
 ## Not built
 

@@ -15,4 +15,9 @@
 
 **Cost.** A reader of the pool's snapshot can now wait for the update, or for one copy of the catalog.
 
-**Open.** Reports and assessments still visit every batch, so the cost grows with the number of origins. Fewer, larger batches would remove more than any of this, but delay acknowledgements. The simulator charges the pool's thread for packets only, and nothing for each batch.
+**Open.** Reports and assessments still visit every batch, so the cost grows with the number of origins. Fewer, larger batches would remove more than any of this, but delay acknowledgements.
+
+**1,000 origins.** `cargo bench -p slotfin-mempool --bench many_origins` times one pool without its tasks. On a quiet machine a slot takes 135 to 147 ms at 3,000 payments a second, and 271 to 320 at 9,000.
+On a busy one it takes two to four times that, and [real nodes](real-fleets.md#1000-nodes-second-run) took 489 and 664 ms. The simulator now charges 40 µs for each batch that sampling leaves out.
+A sampled network now assesses its batches once in a report period instead of twice. **That gained nothing measurable**: 108 to 150 and 242 to 304 ms, in three alternating runs in which the allocator changed too.
+The profile is flat, and mostly look-ups in B-trees.
