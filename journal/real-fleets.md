@@ -110,7 +110,7 @@ With those nodes over a third of stake was faulty. That excuses the stall during
 
 ### In the simulator
 
-The weighted fleet charges about 2,400 ms a slot at 3,000 tx/s, where the machines spent 4,100. An experiment (2cdc852, branch `fleet-measured-costs`) multiplies all costs but those of proofs and raw votes, and gives each node a share of its
+The weighted fleet charges about 2,400 ms a slot at 3,000 tx/s, where the machines spent 4,100. An experiment (fa8eaf6, removed in ac0c5aa; run it with `COST_FACTOR=1.6 STEAL_FACTOR=1`) multiplies all costs but those of proofs and raw votes, and gives each node a share of its
 cores from the measured distribution. 200 nodes with a weight of 5, a burst at 12 s and a cut from 17.1 to 41.1 s, one run each:
 
 | Factor | Cores | p99 before the cut, s | p99 of the run, s | Lag | |
