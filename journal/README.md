@@ -23,6 +23,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [stored-lock-and-activation-models](stored-lock-and-activation-models.md): models of the stored lock, on the real storage code, and of the activation of a version; two faults found.
 - [protocol-versions](protocol-versions.md): one version for rules, wire and data, and when it is activated.
 - [slow-disks](slow-disks.md): why a group commit cannot fix fsyncs of 2 s, and the saved lock as a watermark.
+- [catch-up-on-slow-links](catch-up-on-slow-links.md): why a node outside the quorum caught up late, and the open causes by seed.
 - [pacemaker](pacemaker.md): why rounds that advance by progress do not keep the lag limit.
 
 ## Aggregation
@@ -79,6 +80,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [history-encoding](history-encoding.md): account indexes in blocks, the intake log and snapshots.
 - [old-look-ups](old-look-ups.md): the status of an old id without opening each block.
 - [incremental-backups](incremental-backups.md): updating a backup with only what is new.
+- [followers](followers.md): followers over HTTP, the default of `serve_sync`, and what a tester found.
 - [archives](archives.md): self-contained files that end with a proof; why keys are in full and snapshots are left out.
 
 ## Node and clients
@@ -145,6 +147,10 @@ One entry for each design decision: the problem, the options with their figures,
 - [runbook-tests](runbook-tests.md): the runbook followed by a model on slow links: status failover, payroll paths, and acceptance beside an unready node.
 - [review-watermarks-digests-datagrams](review-watermarks-digests-datagrams.md): a model's review of three mechanisms, and of changed tests.
 - [real-fleets](real-fleets.md): 256 real nodes through a cut, and two failed runs of 1,000.
+- [fault-tests-of-followers-and-archives](fault-tests-of-followers-and-archives.md): model-run tests with lying upstreams and archives; no wrong answer, but four ways to exhaust memory or time.
+- [address-records-under-faults](address-records-under-faults.md): two moved nodes healed after a minute, and a record with a wrong clock was never replaced.
+- [nondeterministic-tests](nondeterministic-tests.md): the causes of tests that failed now and then, with runs under freezes and slow fsyncs.
+- [review-of-changed-tests](review-of-changed-tests.md): which replaced tests are as strict, and two new ones that hung on a slow start.
 - [national-load](national-load.md): 100 million wallets at 100,000 payments a second, and what limited the overload.
 - [fault-tests-of-lanes-and-history](fault-tests-of-lanes-and-history.md): model-run fault tests of lanes, backups and lossy links; three ways to pay again.
 - [history-upgrade-tests](history-upgrade-tests.md): model-run tests of history, backups, upgrades and TLS, which found two data losses.

@@ -87,3 +87,16 @@ understates four free cores.
    prover's cost or the slot could change it much, and neither is ours to lower.
 2. The gaps are in the hard cases, in this order: clients after a crash, the CPU time of a payment
    and of a refusal, and large networks.
+
+## The customer's load after the leases, the digests and the new history
+
+Three alternating runs of each commit on one machine of 32 cores, with no payment refused or expired.
+
+| Part of `customer` | The host | Commit | p99 of each run, s | Cores of a node |
+|---|---|---|---|---|
+| The first 80 s | contended | 13fbefa | 6.09, 5.55, 6.00 | |
+| | | 353a9c9 | 6.01, 5.72, 5.55 | |
+| The first 100 s | quiet, without IFMA | f5cdae3 | 5.62, 5.55, 5.48 | 0.94, 0.93, 0.89 |
+| | | 353a9c9 | 5.56, 5.53, 5.52 | 0.90, 0.90, 0.91 |
+
+The first series measured the host. In the second, the newer commit's median lies inside the older one's range, at about 3% more CPU time.

@@ -121,7 +121,8 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required)]
     pub is_stale: bool,
-    /// Null exactly while the node is ready, is not stale, and reaches two thirds of stake.
+    /// Null while the node is ready, is not stale, reaches two thirds of stake and, if it has
+    /// validators, signs.
     pub diagnosis: Option<Diagnosis>,
     /// The height below which the node has pruned blocks; 0 if it has pruned none.
     #[serde(default)]
@@ -144,7 +145,7 @@ pub struct StatusResponse {
     /// Null unless a change has removed the node.
     pub retirement: Option<Retirement>,
     /// Null while the node signs, otherwise `no_validators`, `recovering`, `data_loss`,
-    /// `no_quorum_connected` or `clock_skew`.
+    /// `no_quorum_connected`, `clock_skew`, `watermarks` or `stalled`.
     pub signing_blocker: Option<String>,
     /// Null for an intact disk; otherwise `empty`, `corrupt`, `replaced` or `restored`, until the
     /// node is ready.

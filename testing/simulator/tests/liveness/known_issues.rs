@@ -42,7 +42,6 @@ fn known_issue_a_node_catches_up_with_a_burst_on_slow_uplinks() {
 
 #[test]
 #[should_panic(expected = "a node or a payment exceeds the lag limit only with the trigger")]
-#[ignore = "one seed in 20 fails, and each takes about 10 core-seconds"]
 fn known_issue_a_bare_quorum_finalizes_under_a_flood() {
     check_file("proposal-overload", NODE_OR_PAYMENT, &Options::default(), remove_byzantine_faults);
 }
