@@ -125,11 +125,28 @@ The simulator has hardly any batches, and so lacks the first and the third loop.
 two slots after the load had ended, control packets took 2.6 s a slot instead of 1.0. Late votes miss their jobs and are broadcast, with 1,524 announcements instead of 134. Late statements cause 764 direct requests instead of 5,
 and 1,888 digests instead of 262. The real run has no counts to confirm that loop; its network thread took 814 ms instead of 536.
 
+### The cost of an incomplete proposal
+
+**The chain keeps a proposal's missing ranges.** One range that is still missing shows that the proposal is incomplete, and a request looks up only the missing ones. The whole manifest is read
+again when none is left, or when a batch has left the pool, because that batch may then need a request.
+
+`many_origins` now makes an attempt at each of a slot's 160 ticks, and answers no request. The figures are the threads' CPU ms in that slot, from one run each on a busy machine, as chain / pool.
+
+| Payments | Origins missing | From the start | Missing ranges only |
+|--:|--:|--:|--:|
+| 9,482 | 2% | 194 / 14 | 3.5 / 9 |
+| 21,578 | 2% | 561 / 26 | 6.3 / 18 |
+| 9,482 | 50% | 166 / 255 | 34 / 231 |
+| 21,578 | 50% | 279 / 368 | 67 / 396 |
+
+The pool gets the same events at the same times, so its differences are noise. Six scenarios with conflicting batches, partitions and catch-up gave identical reports before and after.
+The simulator charges nothing for an attempt, so it cannot show the gain, and **this change does not end the simulated collapse**. It has not run on a real fleet.
+
 ### Next
 
 None of these changes a rule of consensus or a stored format. None is built.
 
-1. Keep a proposal's missing ranges, resolve only those, and have the pool signal when a proposal is complete, not each arrival.
+1. Make the pool's requests for a proposal cost less than a pass over its missing batches at each input of the chain.
 2. Give relays the share of the origins that they carry, and let the batches of a pending proposal go before the passes and the other batches.
 3. Make the pool's passes follow the changed batches, not all.
 4. Limit direct requests and fallback broadcasts while a node's own transport is late, and announce pieces through the rows.

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use slotfin_ledger::BlockError;
-use slotfin_mempool::{Candidates, PoolPort, Resolution};
+use slotfin_mempool::{Candidates, ManifestResolver, PoolPort, Resolution};
 use slotfin_types::{BlockHeader, Hash, UnixMs};
 
 use crate::{context::Context, fetch::Fetches, importer::BlockImporter, step::ImportStep};
@@ -18,7 +18,7 @@ struct PendingProposal {
     root: Hash,
     header: BlockHeader,
     /// `None` once it is known not to describe the body.
-    manifest: Option<Vec<u8>>,
+    manifest: Option<ManifestResolver>,
     arrival_time: UnixMs,
     has_requested_parent: bool,
     has_requested_body: bool,
@@ -38,14 +38,14 @@ impl PendingProposals {
         self.0.is_empty()
     }
 
-    pub fn add_proposal(&mut self, now: UnixMs, header: BlockHeader, manifest: Vec<u8>) {
+    pub fn add_proposal(&mut self, now: UnixMs, header: BlockHeader, manifest: &[u8]) {
         if self.0.len() >= MAX_PENDING_PROPOSALS {
             self.0.remove(0);
         }
         self.0.push(PendingProposal {
             root: header.compute_root(),
             header,
-            manifest: Some(manifest),
+            manifest: ManifestResolver::decode(manifest, header.payment_count),
             arrival_time: now,
             has_requested_parent: false,
             has_requested_body: false,
@@ -153,17 +153,17 @@ impl PendingProposal {
     }
 
     fn resolve_manifest(&mut self, context: &Context, pool: &mut PoolPort) -> Option<Candidates> {
-        match pool.resolve_manifest(context.now, &self.header, self.manifest.as_ref()?) {
+        let resolver = self.manifest.as_mut()?;
+        match pool.resolve_manifest(context.now, &self.header, resolver) {
             Resolution::Ready(candidates) => return Some(candidates),
             // Answers would repeat the download, and delay the batches of later blocks.
             Resolution::Missing { .. } if self.has_requested_body => {}
-            Resolution::Missing { ranges, is_arriving } => {
+            Resolution::Missing { is_arriving } => {
                 if is_arriving {
                     self.progress_time = context.now;
                 }
-                pool.request_batches(&self.header, ranges);
+                pool.request_batches(&self.header, resolver);
             }
-            Resolution::Malformed => self.manifest = None,
         }
         None
     }

@@ -1,5 +1,5 @@
 //! Measures the thread of one pool in a network of 1,000 origins, whose batches hold a few payments.
-//! Tasks are left out, because they run on other threads. It also measures one attempt to import a
+//! Tasks are left out, because they run on other threads. It also measures the attempts to import a
 //! block whose batches are incomplete.
 
 #![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
@@ -10,7 +10,7 @@ mod fixture;
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use fixture::{SLOT_MS, TestChain, TestNode, create_payment};
+use fixture::{SLOT_MS, TestChain, TestNode, create_payment, create_resolver};
 use rand::distr::{Distribution as _, weighted::WeightedIndex};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +26,7 @@ const WALLET_COUNT: u64 = 2_000;
 const SLOT_COUNT: u64 = 5;
 /// The packets of this time reach the measured pool together.
 const STEP_MS: u64 = 10;
+const CHAIN_TICK_MS: usize = 25;
 const FINALITY_OFFSET_MS: u64 = 2_400;
 /// Stands for the other threads of a node, which evict the pool from the core's caches.
 const EVICTED_BYTES: usize = 4 << 20;
@@ -116,9 +117,9 @@ fn measure_pool(chain: &TestChain, tps: u64, steps: Vec<Vec<PoolInput>>) {
     println!("{tps} payments a second: {batch_count} batches and {duration:.1?} in a slot");
 }
 
-/// The chain repeats such an attempt at each of its inputs, and at least every 25 ms. The voter lacks
-/// the batches of one origin in `origin_step`.
-fn measure_import_attempt(chain: &TestChain, steps: &[Vec<PoolInput>], origin_step: u32) {
+/// Attempts an import at each of the chain's ticks in one slot. The voter lacks the batches of one
+/// origin in `origin_step`, and its requests get no answer.
+fn measure_import_attempts(chain: &TestChain, steps: &[Vec<PoolInput>], origin_step: u32) {
     let [mut proposer, mut voter] = [NODE_COUNT, origin_step].map(|origin_step| {
         let node = chain.start_node(0, 0);
         for (now, inputs) in (0..SLOT_MS).step_by(STEP_MS as usize).zip(steps) {
@@ -132,23 +133,24 @@ fn measure_import_attempt(chain: &TestChain, steps: &[Vec<PoolInput>], origin_st
         }
         node
     });
-    let (now, (built, manifest)) = (SLOT_MS, proposer.build_on_tip(1));
-    let attempts = (0..20).map(|_| {
-        let (header, start) = (&built.block.header, Instant::now());
-        let resolution = voter.port.resolve_manifest(now, header, &manifest);
-        let Resolution::Missing { ranges, .. } = resolution else { panic!("no batch is missing") };
-        let missing_count: usize = ranges.iter().map(|range| range.batch_count()).sum();
-        let chain_duration = start.elapsed();
-        voter.port.request_batches(header, ranges);
+    let proposal = proposer.build_on_tip(1);
+    let (header, resolver) = (&proposal.0.block.header, &mut create_resolver(&proposal));
+    let (mut chain_duration, mut pool_duration) = (Duration::ZERO, Duration::ZERO);
+    for now in (SLOT_MS..2 * SLOT_MS).step_by(CHAIN_TICK_MS) {
+        let start = Instant::now();
+        let resolution = voter.port.resolve_manifest(now, header, resolver);
+        assert!(matches!(resolution, Resolution::Missing { .. }), "no batch is missing");
+        voter.port.request_batches(header, resolver);
+        chain_duration += start.elapsed();
+        // The pool's periodic passes are not part of an attempt.
+        run_step(&voter, now, vec![PoolInput::Tick]);
         let events = std::iter::from_fn(|| voter.port.poll_event()).map(PoolInput::Block).collect();
-        (chain_duration, run_step(&voter, now, events).0, missing_count)
-    });
-    let attempt =
-        attempts.min_by_key(|(chain_duration, pool_duration, _)| *chain_duration + *pool_duration);
-    let (chain_duration, pool_duration, missing_count) = attempt.unwrap();
+        pool_duration += run_step(&voter, now, events).0;
+    }
     println!(
-        "{} payments, {missing_count} batches missing: chain {chain_duration:.1?}, pool {pool_duration:.1?}",
-        built.block.header.payment_count
+        "{} payments, 1 origin in {origin_step} missing: chain {chain_duration:.1?}, pool {pool_duration:.1?} and {} requests in a slot",
+        header.payment_count,
+        voter.pool.get_stats().counters.requested_batches
     );
 }
 
@@ -157,7 +159,7 @@ fn main() {
     for tps in [3_000, 9_000] {
         let steps = generate_batches(&chain, tps);
         for origin_step in [50, 2] {
-            measure_import_attempt(&chain, &steps, origin_step);
+            measure_import_attempts(&chain, &steps, origin_step);
         }
         measure_pool(&chain, tps, steps);
     }

@@ -74,7 +74,7 @@ impl Chain {
         }
         match check_header_limits(&self.context.sets, &header).and(self.context.check_slot(&header))
         {
-            Ok(()) => self.proposals.add_proposal(self.context.now, header, manifest),
+            Ok(()) => self.proposals.add_proposal(self.context.now, header, &manifest),
             Err(reason) => self.reject_block(root, &reason),
         }
     }

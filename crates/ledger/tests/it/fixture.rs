@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger};
 use slotfin_mempool::{
-    Admission, BatchKeys, LogWrite, Pool, PoolInput, PoolOutput, PoolPort, PoolSetup, PoolTime,
-    PoolView, Refusal, Resolution,
+    Admission, BatchKeys, LogWrite, ManifestResolver, Pool, PoolInput, PoolOutput, PoolPort,
+    PoolSetup, PoolTime, PoolView, Refusal, Resolution,
 };
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
@@ -29,6 +29,10 @@ pub fn encode_accounts(balances: impl IntoIterator<Item = (u64, u64)>) -> Vec<u8
         bytes.extend(balance.to_le_bytes());
     }
     bytes
+}
+
+pub fn create_resolver((built, manifest): &(ExecutedBlock, Vec<u8>)) -> ManifestResolver {
+    ManifestResolver::decode(manifest, built.block.header.payment_count).unwrap()
 }
 
 /// A payment that expires in slot 20.
@@ -227,10 +231,10 @@ impl TestNode {
 
     pub fn import_manifest(
         &mut self,
-        (built, manifest): &(ExecutedBlock, Vec<u8>),
+        proposal: &(ExecutedBlock, Vec<u8>),
     ) -> Result<ExecutedBlock, BlockError> {
-        let header = &built.block.header;
-        let Resolution::Ready(candidates) = self.port.resolve_manifest(0, header, manifest) else {
+        let (header, resolver) = (&proposal.0.block.header, &mut create_resolver(proposal));
+        let Resolution::Ready(candidates) = self.port.resolve_manifest(0, header, resolver) else {
             panic!("node {} cannot resolve the manifest of slot {}", self.index, header.slot);
         };
         self.pass_events();

@@ -1,7 +1,7 @@
 use slotfin_mempool::{PoolTime, Resolution};
 use slotfin_types::{NodeIndex, Outcome, Payment, Topic};
 
-use crate::fixture::{OPENING_BALANCE, SLOT_MS, create_payment};
+use crate::fixture::{OPENING_BALANCE, SLOT_MS, create_payment, create_resolver};
 use crate::network::TestNetwork;
 
 #[test]
@@ -83,17 +83,16 @@ fn a_large_network_fetches_a_proposal_s_batches_without_a_timeout_and_mostly_fro
     network.nodes[1].machine.borrow_mut().restore_record(time, 0, &payments, &write.encode_seals());
     network.isolated_nodes = (0..200).collect();
     network.advance_clock(SLOT_MS);
-    let (built, manifest) = network.nodes[1].build_on_tip(1);
+    let proposal @ (built, _) = &network.nodes[1].build_on_tip(1);
     assert_eq!((&built.ids[..], network.count_holders(&id)), (&[id][..], 2));
 
     network.isolated_nodes.clear();
     network.is_delivered = Box::new(|_, _| true);
     for index in 2..200 {
         let (header, node) = (&built.block.header, &mut network.nodes[index]);
-        if let Resolution::Missing { ranges, .. } =
-            node.port.resolve_manifest(SLOT_MS, header, &manifest)
-        {
-            node.port.request_batches(header, ranges);
+        let resolver = &mut create_resolver(proposal);
+        if let Resolution::Missing { .. } = node.port.resolve_manifest(SLOT_MS, header, resolver) {
+            node.port.request_batches(header, resolver);
             node.pass_events();
         }
         network.deliver_packets(NodeIndex(index as u32), network.nodes[index].take_packets());

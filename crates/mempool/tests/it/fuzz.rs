@@ -1,7 +1,7 @@
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_mempool::Resolution;
+use slotfin_mempool::{ManifestResolver, Resolution};
 use slotfin_types::{NodeIndex, Packet};
 
 use crate::fixture::{TestChain, create_payment};
@@ -45,17 +45,19 @@ fn a_mutated_manifest_never_yields_another_body() {
     let ((built, manifest), mut rng) = (node.build_on_tip(1), ChaCha8Rng::seed_from_u64(3));
     let (header, mut result_counts) = (built.block.header, [0; 3]);
     for _ in 0..5_000 {
-        match node.port.resolve_manifest(4_000, &header, &mutate_bytes(&mut rng, &manifest)) {
-            Resolution::Ready(candidates) => {
+        let resolver =
+            ManifestResolver::decode(&mutate_bytes(&mut rng, &manifest), header.payment_count);
+        match resolver.map(|mut resolver| node.port.resolve_manifest(4_000, &header, &mut resolver))
+        {
+            Some(Resolution::Ready(candidates)) => {
                 let result = node.ledger.import_candidates(&header, &candidates.to_groups());
                 assert!(result.ok().is_none_or(|executed| executed.block == built.block));
                 result_counts[0] += 1;
             }
-            Resolution::Missing { .. } => result_counts[1] += 1,
-            Resolution::Malformed => result_counts[2] += 1,
+            Some(Resolution::Missing { .. }) => result_counts[1] += 1,
+            None => result_counts[2] += 1,
         }
     }
     assert!(!result_counts.contains(&0), "{result_counts:?}");
-    let resolution = node.port.resolve_manifest(4_000, &header, &manifest.repeat(2));
-    assert!(matches!(resolution, Resolution::Malformed));
+    assert!(ManifestResolver::decode(&manifest.repeat(2), header.payment_count).is_none());
 }

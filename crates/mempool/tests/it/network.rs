@@ -7,7 +7,7 @@ use slotfin_ledger::ExecutedBlock;
 use slotfin_mempool::{PoolCounters, PoolTime, Resolution};
 use slotfin_types::{NodeIndex, Outgoing, Packet, Payment, PaymentId, Topic, UnixMs};
 
-use crate::fixture::{SLOT_MS, TestChain, TestNode};
+use crate::fixture::{SLOT_MS, TestChain, TestNode, create_resolver};
 
 type PacketFilter = dyn Fn(&Packet, NodeIndex) -> bool;
 
@@ -115,15 +115,16 @@ impl TestNetwork {
     }
 
     fn import_proposal(&mut self, index: usize, proposal: &(ExecutedBlock, Vec<u8>)) {
-        let ((ExecutedBlock { block, .. }, manifest), node) = (proposal, &mut self.nodes[index]);
-        if let Resolution::Missing { ranges, .. } =
-            node.port.resolve_manifest(self.now, &block.header, manifest)
+        let (block, node) = (&proposal.0.block, &mut self.nodes[index]);
+        let resolver = &mut create_resolver(proposal);
+        if let Resolution::Missing { .. } =
+            node.port.resolve_manifest(self.now, &block.header, resolver)
         {
-            node.port.request_batches(&block.header, ranges);
+            node.port.request_batches(&block.header, resolver);
             node.pass_events();
             self.deliver_packets(self.nodes[index].index, self.nodes[index].take_packets());
         }
-        let resolution = self.nodes[index].port.resolve_manifest(self.now, &block.header, manifest);
+        let resolution = self.nodes[index].port.resolve_manifest(self.now, &block.header, resolver);
         let is_resolved = matches!(resolution, Resolution::Ready(_));
         let node = &mut self.nodes[index];
         if !is_resolved || node.import_manifest(proposal).is_err() {
