@@ -43,7 +43,26 @@ the machine was saturated, the load generator fell behind, and the largest delay
 - A prefetch starts from an unverified header. An upstream whose proof then fails never starts another, so it wastes one block's work once.
   The prefetch checks no payment signatures, like a sync: the block is visible only with its proof.
 - In the burst, the second hop took about 110 ms longer than the first. The first follower answered its 12,000 waits before any new
-  request, the second follower's included. Since 2ab842ae the two routes do not yield, and a proof is reported when its write starts. That is not measured yet, so the target is still missed in a burst.
+  request, the second follower's included. Since 2ab842ae the two routes do not yield, and a proof is reported when its write starts.
+
+### The gain of 2ab842ae
+
+The same scenario for 70 s, with the burst from 30 s to 46 s and without the pause. Three alternating runs each, of 18 blocks,
+so a run's p99 is its largest delay. Both columns include the burst.
+
+| Follower | Commit | p50 of each run | Largest of each run |
+|---|---|---|---|
+| First | a365054c, the parent | 93, 92, 65 ms | 281, 190, 146 ms |
+| | 2ab842ae | 79, 68, 78 ms | 181, 219, 212 ms |
+| Second of the chain | a365054c | 198, 169, 154 ms | 654, 386, 465 ms |
+| | 2ab842ae | 139, 135, 136 ms | 372, 335, 348 ms |
+| With two upstreams | a365054c | 117, 92, 94 ms | 438, 164, 206 ms |
+| | 2ab842ae | 91, 94, 82 ms | 233, 152, 186 ms |
+
+The second follower gained: both its ranges lie below the parent's. For the other two, the ranges overlap.
+**The target is met one hop from a node, and missed at the second follower in every run, by 35 to 72 ms.**
+The load generator fell behind in all six runs, most in the parent's first, so the delays include contention for the cores.
+The report does not say which block had the largest delay, and no run gave the followers a machine of their own.
 
 ## Found by a tester
 
