@@ -108,3 +108,15 @@ None violated safety. 11 exceeded the lag limit, which is no better than the 9 o
 | 4022500..4025000 | `--changes` | 4022637, 4022753 |
 
 Of the last nine, seven also fail at 0dbdeb2, and seven have uplinks of at most 50 Mbit/s. 4021214, 4021638 and 4022753 reach a lag of 11 to 14 on 20 or 25 Mbit/s, each with a rollback. 1,900 more seeds with transactions found [one further fault](bug-large-transaction-starved.md).
+
+## 6,000 seeds at f5cdae3
+
+None violated safety. Three exceeded the lag limit. That is 10 in 20,000, against 28 before [the work on catching up](catch-up-on-slow-links.md) and a target of 5.
+
+| Seeds | Flags | Failing |
+|---|---|---|
+| 5000000..5003000 | | 5000211: one node, clock lag 5 |
+| 5010000..5012000 | `--changes` | 5010448: one node, lag 4. 5011874: the network, lag 29 |
+| 5020000..5021000 | `--changes --transactions` | |
+
+5011874 also fails at 23796ab. After a burst of 45,000 tx/s on uplinks of 20 Mbit/s, kills and rollbacks leave one node with the last five blocks. When it returns, the eight others need 72 s to get those blocks, and then sign at once. We did not trace its bytes, or the other two seeds.
