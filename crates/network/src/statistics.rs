@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use slotfin_types::{NodeIndex, ProtocolVersion};
 
+use crate::sent_traffic::SentTraffic;
+
 /// Totals since the start of the process, and current levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NetworkStatistics {
@@ -85,4 +87,5 @@ pub(crate) struct Counters {
     pub coded_chunks: Counter,
     pub timed_out_chunks: Counter,
     pub refused_datagrams: Counter,
+    pub sent_traffic: SentTraffic,
 }

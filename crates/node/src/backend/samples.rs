@@ -5,7 +5,7 @@ use std::path::Path;
 use slotfin_api::Sample;
 use slotfin_chain::ChainProgress;
 use slotfin_mempool::PoolStats;
-use slotfin_network::{NetworkStatistics, PeerRelease, PeerStatistics};
+use slotfin_network::{Network, NetworkStatistics, PeerRelease, PeerStatistics};
 
 fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {
     rows.iter()
@@ -37,6 +37,26 @@ pub(super) fn describe_network(network: &NetworkStatistics) -> Vec<Sample> {
         ("sessions", "Peers with an open session", network.connected_peers),
     ];
     create_samples("slotfin_network", &rows)
+}
+
+pub(super) fn describe_sent_traffic(network: &Network) -> Vec<Sample> {
+    let packets = network.list_sent_packets().into_iter().flat_map(|sent| {
+        let rows = [
+            ("sent_packets_total", "Packets sent, by message type", sent.packet_count),
+            ("sent_packet_bytes_total", "Frame bytes sent, by message type", sent.byte_count),
+        ];
+        create_samples("slotfin_network", &rows).into_iter().map(move |sample| {
+            sample
+                .with_label("topic", &format!("{:?}", sent.topic))
+                .with_label("selector", &sent.selector.to_string())
+        })
+    });
+    let writes = network.list_sent_writes().into_iter().map(|sent| {
+        Sample::new("slotfin_network_writes_total", "Writes to connections", sent.write_count)
+            .with_label("class", &format!("{:?}", sent.class))
+            .with_label("cause", sent.cause)
+    });
+    packets.chain(writes).collect()
 }
 
 pub(super) fn describe_peer(peer: PeerStatistics) -> impl Iterator<Item = Sample> {
