@@ -5,3 +5,24 @@
 1,000 real nodes [collapsed for lack of CPU time](real-fleets.md#1000-nodes-second-run), and that run has only the threads' totals. Which functions take the time of the pool, the peers' batches and the network, and which messages make six times the packets that we counted?
 
 One machine cannot answer this: 160 processes saturate it, and the simulator has neither a kernel nor the threads. With 256 nodes, batches already hold one or two payments and pass through relays, so that is the smallest network that has these costs.
+
+## Method
+
+`nodes-1000-validators-4096.toml` with 256 nodes, 128 s of load, the burst at 52 s and the cut from 57.1 to 97.1 s. Two nodes share a virtual machine of four AMD EPYC cores with IFMA, and each is confined to two of them. Tunnels on the same cores carry the traffic. Threads' times and wake-ups are from `/proc/PID/task/*/schedstat`, the functions from `perf record -a` on four machines, and the segments from two runs of `ss -ti` 16 s apart.
+
+## Commit 0ebc288
+
+The run passed with lag 2. The p99 was 7.05 s before the cut and 9.47 s over the run. The machines lost a median of 10% of their CPU time to their hosts, and a tenth of them over 39%.
+
+| In a slot at 3,000 tx/s | CPU ms | Wake-ups | Largest parts |
+|---|--:|--:|---|
+| Verifiers of proofs | 566 | 1,123 | The prover's modelled cost |
+| Peers' batches | 566 | 1,761 | Payments' signatures with IFMA; about as much for origins' signatures and small groups with AVX2 |
+| Network | 449 | 4,263 | A third in the kernel; a tenth for the signatures of relayed packets |
+| Pool | 348 | 3,260 | Searches in B-trees, and the assessment of batches |
+| Intake log | 112 | 2,148 | Three quarters in the kernel, and as much again in its disk workers |
+| The tunnel, outside the node | 411 | | |
+
+A node received 6,400 batches for those 12,000 payments, so the number of batches multiplies every cost but the first.
+
+**The factor of six in the packets was our misreading.** A node's own sockets sent about 4,000 segments with data and 3,600 pure acknowledgements in a slot, 1,900 a second. The machine's counter gave 8,500 a second for each node, because the tunnel carries each segment over further TCP connections.
