@@ -1,6 +1,6 @@
 //! Measures the thread of one pool in a network of 1,000 origins, whose batches hold a few payments.
-//! Tasks are left out, because they run on other threads. It also measures the attempts to import a
-//! block whose batches are incomplete.
+//! Tasks are left out, because they run on other threads. It also measures a stall of finality, and
+//! the attempts to import a block whose batches are incomplete.
 
 #![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
 
@@ -15,7 +15,7 @@ use rand::distr::{Distribution as _, weighted::WeightedIndex};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_mempool::{PoolInput, PoolOutput, PoolTime, Resolution};
-use slotfin_types::{NodeIndex, Outgoing, Slot, Topic};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Slot, Topic};
 
 /// The allocator of the node.
 #[global_allocator]
@@ -26,6 +26,10 @@ const WALLET_COUNT: u64 = 2_000;
 const SLOT_COUNT: u64 = 5;
 /// The packets of this time reach the measured pool together.
 const STEP_MS: u64 = 10;
+const RELAY_COUNT: u32 = 16;
+const RELAY_PERIOD_MS: u64 = 100;
+/// The slots without new batches that end a stall.
+const IDLE_SLOT_COUNT: u64 = 3;
 const CHAIN_TICK_MS: usize = 25;
 const FINALITY_OFFSET_MS: u64 = 2_400;
 /// Stands for the other threads of a node, which evict the pool from the core's caches.
@@ -83,27 +87,48 @@ fn generate_batches(chain: &TestChain, tps: u64) -> Vec<Vec<PoolInput>> {
     }))
 }
 
-fn measure_pool(chain: &TestChain, tps: u64, steps: Vec<Vec<PoolInput>>) {
+/// Joins the origins' packets into those of the relays, whose distances differ.
+fn relay_batches(steps: &[Vec<PoolInput>]) -> Vec<Vec<PoolInput>> {
+    let mut bodies = vec![vec![0_u8]; RELAY_COUNT as usize];
+    Vec::from_iter((0..).step_by(STEP_MS as usize).zip(steps).map(|(now, inputs)| {
+        for input in inputs {
+            if let PoolInput::Packet(origin, packet) = input {
+                bodies[(origin.0 % RELAY_COUNT) as usize].extend(&packet.body[1..]);
+            }
+        }
+        let due = (0..).zip(&mut bodies).filter(|(relay, body)| {
+            body.len() > 1 && (now + u64::from(*relay) * STEP_MS).is_multiple_of(RELAY_PERIOD_MS)
+        });
+        Vec::from_iter(due.map(|(relay, body)| {
+            let body = std::mem::replace(body, vec![0]).into();
+            let packet = Packet { body, ..Packet::new(Topic::Payments, Slot(now / SLOT_MS), &0_u8) };
+            PoolInput::Packet(NodeIndex(relay + 1), packet)
+        }))
+    }))
+}
+
+/// Prints the pool's time in each slot. If `is_stalled`, no block is finalized.
+fn measure_pool(chain: &TestChain, tps: u64, mut steps: Vec<Vec<PoolInput>>, is_stalled: bool) {
     let (mut node, mut reports, mut block) = (chain.start_node(0, 0), Vec::new(), None);
-    let (mut total, mut batch_count, mut cache) = (Duration::ZERO, 0, vec![0; EVICTED_BYTES]);
+    let slot_count = SLOT_COUNT + if is_stalled { IDLE_SLOT_COUNT } else { 0 };
+    let (mut totals, mut cache) = (vec![Duration::ZERO; slot_count as usize], vec![0; EVICTED_BYTES]);
+    steps.resize_with((slot_count * SLOT_MS / STEP_MS) as usize, Vec::new);
     for (now, mut inputs) in (0..).step_by(STEP_MS as usize).zip(steps) {
         if now % SLOT_MS == 0 && now > 0 {
             let (slot, parent_root) = (Slot(now / SLOT_MS), node.get_tip_root());
             block =
                 Some(node.port.build_block(now, &mut node.ledger, slot, parent_root).unwrap().0);
         }
-        if let Some(block) = block.take_if(|_| now % SLOT_MS == FINALITY_OFFSET_MS) {
+        if let Some(block) = block.take_if(|_| !is_stalled && now % SLOT_MS == FINALITY_OFFSET_MS) {
             node.ledger.finalize_block(&block.root).unwrap();
             node.port.remove_finalized(&block);
             node.port.set_finalized_checkpoint(block.block.header.slot);
         }
-        let is_measured = now >= 2 * SLOT_MS;
-        batch_count += u64::from(is_measured) * inputs.len() as u64;
         inputs.extend(std::iter::from_fn(|| node.port.poll_event()).map(PoolInput::Block));
         inputs.extend(reports.drain(..).chain([PoolInput::Tick]));
         std::hint::black_box(&mut cache).iter_mut().step_by(64).for_each(|byte| *byte ^= 1_u8);
         let (duration, packets) = run_step(&node, now, inputs);
-        total += duration * u32::from(is_measured);
+        totals[(now / SLOT_MS) as usize] += duration;
         // The schedule of reports is a rotation, and the peers hold what this node holds.
         for Outgoing { recipients, packet } in packets {
             for recipient in recipients.iter().filter(|_| packet.topic == Topic::PaymentControl) {
@@ -112,9 +137,9 @@ fn measure_pool(chain: &TestChain, tps: u64, steps: Vec<Vec<PoolInput>>) {
             }
         }
     }
-    let slot_count = SLOT_COUNT - 2;
-    let (duration, batch_count) = (total / slot_count as u32, batch_count / slot_count);
-    println!("{tps} payments a second: {batch_count} batches and {duration:.1?} in a slot");
+    let batch_count = node.pool.get_stats().counters.received_batches / SLOT_COUNT;
+    let finality = if is_stalled { "stalled" } else { "finalizing" };
+    println!("{tps} payments a second, {finality}: {batch_count} batches a slot, {totals:.0?}");
 }
 
 /// Attempts an import at each of the chain's ticks in one slot. The voter lacks the batches of one
@@ -161,6 +186,8 @@ fn main() {
         for origin_step in [50, 2] {
             measure_import_attempts(&chain, &steps, origin_step);
         }
-        measure_pool(&chain, tps, steps);
+        for is_stalled in [false, true] {
+            measure_pool(&chain, tps, relay_batches(&steps), is_stalled);
+        }
     }
 }
