@@ -162,7 +162,7 @@ impl PendingProposal {
                 if is_arriving {
                     self.progress_time = context.now;
                 }
-                pool.request_batches(&self.header, resolver);
+                pool.request_batches(context.now, &self.header, resolver);
             }
         }
         None

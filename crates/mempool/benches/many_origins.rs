@@ -101,7 +101,8 @@ fn relay_batches(steps: &[Vec<PoolInput>]) -> Vec<Vec<PoolInput>> {
         });
         Vec::from_iter(due.map(|(relay, body)| {
             let body = std::mem::replace(body, vec![0]).into();
-            let packet = Packet { body, ..Packet::new(Topic::Payments, Slot(now / SLOT_MS), &0_u8) };
+            let packet =
+                Packet { body, ..Packet::new(Topic::Payments, Slot(now / SLOT_MS), &0_u8) };
             PoolInput::Packet(NodeIndex(relay + 1), packet)
         }))
     }))
@@ -111,7 +112,8 @@ fn relay_batches(steps: &[Vec<PoolInput>]) -> Vec<Vec<PoolInput>> {
 fn measure_pool(chain: &TestChain, tps: u64, mut steps: Vec<Vec<PoolInput>>, is_stalled: bool) {
     let (mut node, mut reports, mut block) = (chain.start_node(0, 0), Vec::new(), None);
     let slot_count = SLOT_COUNT + if is_stalled { IDLE_SLOT_COUNT } else { 0 };
-    let (mut totals, mut cache) = (vec![Duration::ZERO; slot_count as usize], vec![0; EVICTED_BYTES]);
+    let (mut totals, mut cache) =
+        (vec![Duration::ZERO; slot_count as usize], vec![0; EVICTED_BYTES]);
     steps.resize_with((slot_count * SLOT_MS / STEP_MS) as usize, Vec::new);
     for (now, mut inputs) in (0..).step_by(STEP_MS as usize).zip(steps) {
         if now % SLOT_MS == 0 && now > 0 {
@@ -165,7 +167,7 @@ fn measure_import_attempts(chain: &TestChain, steps: &[Vec<PoolInput>], origin_s
         let start = Instant::now();
         let resolution = voter.port.resolve_manifest(now, header, resolver);
         assert!(matches!(resolution, Resolution::Missing { .. }), "no batch is missing");
-        voter.port.request_batches(header, resolver);
+        voter.port.request_batches(now, header, resolver);
         chain_duration += start.elapsed();
         // The pool's periodic passes are not part of an attempt.
         run_step(&voter, now, vec![PoolInput::Tick]);

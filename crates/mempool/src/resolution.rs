@@ -3,9 +3,17 @@
 
 use std::sync::Arc;
 
+use slotfin_types::UnixMs;
+
 use crate::store::SealedBatch;
 use crate::view::PoolSnapshot;
 use crate::wire::{BatchRange, Manifest};
+
+/// A pass over a proposal's missing batches is repeated after 1 ms for each this many of them, so
+/// that the passes take about 1% of a core.
+const MISSING_BATCHES_PER_MS: usize = 20;
+/// Half of the first timeout of a request.
+const MAX_PASS_PERIOD_MS: u64 = 100;
 
 /// A proposal's manifest, and the parts of it that the pool lacked at the last lookup.
 pub struct ManifestResolver {
@@ -15,13 +23,23 @@ pub struct ManifestResolver {
     /// [`PoolSnapshot::removal_count`] at the last lookup of the whole manifest.
     removal_count: u64,
     lookup_count: usize,
+    /// The time of the last pass over the missing ranges, and the shortest time until the next.
+    pass_ms: UnixMs,
+    pass_period_ms: u64,
 }
 
 impl ManifestResolver {
     /// Returns `None` if `manifest` cannot describe a body of `payment_count` payments.
     pub fn decode(manifest: &[u8], payment_count: u32) -> Option<Self> {
         let manifest = Manifest::decode(manifest, payment_count)?;
-        Some(Self { manifest, remainders: Vec::new(), removal_count: 0, lookup_count: 0 })
+        Some(Self {
+            manifest,
+            remainders: Vec::new(),
+            removal_count: 0,
+            lookup_count: 0,
+            pass_ms: 0,
+            pass_period_ms: 0,
+        })
     }
 
     /// The number of ranges that were looked up so far, each repetition counted.
@@ -46,8 +64,16 @@ impl ManifestResolver {
         self.remainders.is_empty().then_some(batches)
     }
 
-    /// The parts of the manifest that end with a batch that `snapshot` lacks.
-    pub(crate) fn list_missing_ranges(&mut self, snapshot: &PoolSnapshot) -> Vec<BatchRange> {
+    /// The parts of the manifest that end with a batch that `snapshot` lacks, or `None` if no pass
+    /// over them is due at `now`.
+    pub(crate) fn poll_missing_ranges(
+        &mut self,
+        now: UnixMs,
+        snapshot: &PoolSnapshot,
+    ) -> Option<Vec<BatchRange>> {
+        if now.abs_diff(self.pass_ms) < self.pass_period_ms {
+            return None;
+        }
         if self.removal_count == snapshot.removal_count {
             self.lookup_count += self.remainders.len();
             let remainders = self.remainders.iter().map(|range| resolve_range(snapshot, *range).1);
@@ -56,7 +82,10 @@ impl ManifestResolver {
             // A batch that an earlier lookup found may have left the pool.
             self.resolve_all_ranges(snapshot);
         }
-        self.remainders.clone()
+        let batch_count: usize = self.remainders.iter().map(BatchRange::batch_count).sum();
+        self.pass_period_ms = MAX_PASS_PERIOD_MS.min((batch_count / MISSING_BATCHES_PER_MS) as u64);
+        self.pass_ms = now;
+        Some(self.remainders.clone())
     }
 
     fn resolve_all_ranges<'a>(&mut self, snapshot: &'a PoolSnapshot) -> Vec<&'a Arc<SealedBatch>> {

@@ -92,7 +92,7 @@ fn a_large_network_fetches_a_proposal_s_batches_without_a_timeout_and_mostly_fro
         let (header, node) = (&built.block.header, &mut network.nodes[index]);
         let resolver = &mut create_resolver(proposal);
         if let Resolution::Missing { .. } = node.port.resolve_manifest(SLOT_MS, header, resolver) {
-            node.port.request_batches(header, resolver);
+            node.port.request_batches(SLOT_MS, header, resolver);
             node.pass_events();
         }
         network.deliver_packets(NodeIndex(index as u32), network.nodes[index].take_packets());

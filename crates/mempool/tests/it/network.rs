@@ -120,7 +120,7 @@ impl TestNetwork {
         if let Resolution::Missing { .. } =
             node.port.resolve_manifest(self.now, &block.header, resolver)
         {
-            node.port.request_batches(&block.header, resolver);
+            node.port.request_batches(self.now, &block.header, resolver);
             node.pass_events();
             self.deliver_packets(self.nodes[index].index, self.nodes[index].take_packets());
         }

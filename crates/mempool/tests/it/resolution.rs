@@ -37,7 +37,7 @@ fn attempt_import(
         node.ledger.import_candidates(header, &candidates.to_groups()).unwrap();
         return true;
     }
-    node.port.request_batches(header, resolver);
+    node.port.request_batches(now, header, resolver);
     node.pass_events();
     false
 }
@@ -62,6 +62,20 @@ fn a_repeated_attempt_looks_up_only_the_missing_ranges() {
     network.isolated_nodes.clear();
     network.deliver_packets(NodeIndex(0), network.nodes[0].take_packets());
     assert!(attempt_import(SLOT_MS, &mut network.nodes[0], &proposal.0, resolver));
+}
+
+#[test]
+fn attempts_within_the_pass_period_do_not_reach_the_pool() {
+    let (mut network, proposal) = create_proposal(ORIGIN_COUNT);
+    let (resolver, port) = (&mut create_resolver(&proposal), &mut network.nodes[0].port);
+    let header = &proposal.0.block.header;
+    // 20 missing batches give a period of 1 ms. A step back of the clock ends it too.
+    let has_event = [SLOT_MS, SLOT_MS, SLOT_MS + 1, SLOT_MS + 1, SLOT_MS].map(|now| {
+        assert!(matches!(port.resolve_manifest(now, header, resolver), Resolution::Missing { .. }));
+        port.request_batches(now, header, resolver);
+        port.poll_event().is_some()
+    });
+    assert_eq!(has_event, [true, false, true, false, true]);
 }
 
 #[test]
