@@ -76,7 +76,7 @@ an unmarked rollback, as damage to the newest lock and watermarks was.
 The simulator counts a group of fsyncs as one, so no fault-free run is retimed. The cost on a real disk is **not measured**: two threads, a second file and an fsync of the
 unchanged directory. A disk that serializes them is back at four or five fsyncs in a slot.
 
-A [model of these files](stored-lock-and-activation-models.md) followed later, and found two more faults. `crates/core/tests/lock_damage.rs` covers each lock file, the discard and torn writes.
+A [model of these files](stored-lock-and-activation-models.md) followed later, and found two more faults. `crates/core/tests/signer/lock_damage.rs` covers each lock file, the discard and torn writes.
 
 **Tests.** `fsyncs_of_2_s_do_not_stall_finality`, `a_confirm_vote_needs_an_fsync_only_without_its_lock_and_is_never_surrounded`,
 `an_audited_confirm_vote_reveals_a_rollback_to_before_its_lock`.

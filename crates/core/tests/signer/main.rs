@@ -1,6 +1,8 @@
 //! The signer enforces R5 whatever the replica requests.
 #![allow(clippy::unwrap_used)]
 
+mod lock_damage;
+
 use std::sync::{Arc, mpsc};
 
 use slotfin_core::{

@@ -1,39 +1,19 @@
 //! Damage to the stored lock, which records the source of a confirm vote, allows no surround vote.
-#![allow(clippy::unwrap_used)]
 
 use std::sync::Arc;
 
 use slotfin_consensus::SigningRefusal;
-use slotfin_core::{Signer, SignerError, SigningKeys};
+use slotfin_core::{Signer, SignerError};
 use slotfin_replica::SignRequest;
 use slotfin_storage::{
     CertifiedCheckpoint, ChainStore, DataDirectory, Disk as _, MemoryDisk, OpenMode,
 };
 use slotfin_types::{
-    Block, BlockHeader, BlsSignature, Certificate, ChainSpec, Checkpoint, DataLoss, Genesis, Hash,
-    Height, NodeIndex, PartialCertificate, Proposal, Round, Signatures, SignedProposal, Slot,
-    Verified, Vote, Watermarks,
+    Block, BlockHeader, Certificate, Checkpoint, DataLoss, Hash, Height, Round, Slot, Vote,
+    Watermarks,
 };
 
-const SIGNATURE: BlsSignature = BlsSignature([7; 48]);
-
-struct ConstantKeys;
-
-impl SigningKeys for ConstantKeys {
-    fn sign_votes(&self, vote: Vote) -> Verified<PartialCertificate> {
-        let (signers, signatures) = ((0..1).collect(), Signatures::Raw(vec![SIGNATURE]));
-        Verified::assume_verified(PartialCertificate { vote, signers, signatures })
-    }
-
-    fn sign_proposal(&self, proposal: Proposal) -> Option<Verified<SignedProposal>> {
-        Some(Verified::assume_verified(SignedProposal { proposal, signature: SIGNATURE }))
-    }
-}
-
-fn open_directory(disk: &MemoryDisk) -> DataDirectory {
-    let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
-    DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap()
-}
+use crate::{ConstantKeys, open_directory};
 
 fn open_signer(directory: &DataDirectory) -> Signer {
     Signer::open(directory, Arc::new(ConstantKeys), Box::new(|_| Ok(()))).unwrap()
