@@ -27,10 +27,13 @@ impl Value for u64 {
     const BYTES: usize = 8;
     const ZERO: Self = 0;
 
+    /// A single load, so that the cache misses of consecutive reads overlap.
+    #[inline]
     fn read_from(bytes: &[u8]) -> Self {
-        Self::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+        Self::from_le_bytes(bytes.as_chunks().0[0])
     }
 
+    #[inline]
     fn write_to(&self, bytes: &mut [u8]) {
         bytes.copy_from_slice(&self.to_le_bytes());
     }
@@ -68,7 +71,6 @@ fn hash_preimages(count: usize, encode_node: impl Fn(usize, &mut [u8])) -> Vec<H
     })
 }
 
-#[derive(Clone)]
 pub(super) struct Leaf<V> {
     bytes: [u8; NODE_BYTES],
     hash: OnceLock<Hash>,
@@ -81,10 +83,18 @@ impl<V> Default for Leaf<V> {
     }
 }
 
+/// A node is cloned only to be changed, so the clone has no hash.
+impl<V> Clone for Leaf<V> {
+    fn clone(&self) -> Self {
+        Self { bytes: self.bytes, hash: OnceLock::new(), value_type: PhantomData }
+    }
+}
+
 impl<V: Value> Subtree for Leaf<V> {
     type Value = V;
     const CAPACITY: usize = NODE_BYTES / V::BYTES;
 
+    #[inline]
     fn get_value(&self, offset: usize) -> V {
         V::read_from(&self.bytes[offset % Self::CAPACITY * V::BYTES..][..V::BYTES])
     }
@@ -110,7 +120,6 @@ impl<V: Value> Subtree for Leaf<V> {
 
 /// A child exists once one of its values is set. The preimage has room for 16 hashes, with zeros
 /// for each absent child.
-#[derive(Clone)]
 pub(super) struct Branch<Child, const CHILD_COUNT: usize = 16> {
     children: [Option<Arc<Child>>; CHILD_COUNT],
     hash: OnceLock<Hash>,
@@ -119,6 +128,13 @@ pub(super) struct Branch<Child, const CHILD_COUNT: usize = 16> {
 impl<Child, const CHILD_COUNT: usize> Default for Branch<Child, CHILD_COUNT> {
     fn default() -> Self {
         Self { children: [const { None }; CHILD_COUNT], hash: OnceLock::new() }
+    }
+}
+
+/// Like the clone of a [`Leaf`].
+impl<Child, const CHILD_COUNT: usize> Clone for Branch<Child, CHILD_COUNT> {
+    fn clone(&self) -> Self {
+        Self { children: self.children.clone(), hash: OnceLock::new() }
     }
 }
 
@@ -132,6 +148,7 @@ impl<Child: Subtree, const CHILD_COUNT: usize> Subtree for Branch<Child, CHILD_C
     type Value = Child::Value;
     const CAPACITY: usize = Child::CAPACITY * CHILD_COUNT;
 
+    #[inline]
     fn get_value(&self, offset: usize) -> Self::Value {
         let child = self.children[Self::get_child_index(offset)].as_ref();
         child.map_or(Value::ZERO, |child| child.get_value(offset))
