@@ -255,7 +255,7 @@ impl ChainView {
         apply_blocks();
         (published.tip, published.is_state_at_tip) = (tip, true);
         let recent_blocks = &mut published.recent_blocks;
-        for ExecutedBlock { root, block, ids, chunk_roots } in blocks.iter().cloned() {
+        for ExecutedBlock { root, block, ids, chunk_roots, .. } in blocks.iter().cloned() {
             recent_blocks.push_front(FinalizedBlock {
                 root,
                 block,

@@ -5,6 +5,7 @@
 //! Only these steps depend on the order and run on one thread: the check for repeats within the
 //! block, the update of two balances for each payment, and the application of transactions.
 
+mod candidate_ids;
 mod finalized_checks;
 mod parent_state;
 mod rules;
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rayon::prelude::*;
 use slotfin_types::{Block, BlockHeader, Change, Outcome, SignedChange, Slot};
 
+pub use candidate_ids::CandidateIds;
 pub(crate) use parent_state::ParentState;
 use selection::Selection;
 use transactions::{BlockState, decode_candidates};
@@ -35,6 +37,7 @@ const PAYMENTS_PER_TASK: usize = 2_048;
 /// The payments of a block with their effects.
 pub(crate) struct Execution<'a> {
     pub payments: Vec<&'a PreparedPayment>,
+    pub account_indexes: Vec<[Option<u32>; 2]>,
     pub outcomes: Vec<Outcome>,
     pub change: Option<Arc<SignedChange>>,
     pub tree: PaymentsTree,
@@ -77,8 +80,7 @@ pub(crate) fn execute_candidates<'a>(
     max_count: usize,
     change: Option<Arc<SignedChange>>,
 ) -> Execution<'a> {
-    let mut candidates = Vec::with_capacity(groups.iter().map(|group| group.len()).sum());
-    groups.iter().for_each(|group| candidates.extend(*group));
+    let candidates = flatten_groups(groups);
     threads::run_work(candidates.len(), || {
         let (mut transfers, hashes, has_entries) = check_candidates(parent, slot, &candidates);
         let mut is_includable =
@@ -116,9 +118,11 @@ pub(crate) fn execute_candidates<'a>(
             }
             outcomes
         };
-        let get_payment =
-            |index: &u32| (candidates[*index as usize], candidates[*index as usize].id);
-        let (outcomes, (payments, ids)): (Vec<_>, (Vec<&PreparedPayment>, Vec<_>)) =
+        let get_payment = |index: &u32| {
+            let prepared = candidates[*index as usize];
+            (prepared, (prepared.id, prepared.get_account_indexes()))
+        };
+        let (outcomes, (payments, (ids, account_indexes))): (Vec<_>, (Vec<&PreparedPayment>, _)) =
             threads::join(decide_outcomes, || {
                 selected.par_iter().split_into_tasks(PAYMENTS_PER_TASK).map(get_payment).unzip()
             });
@@ -130,6 +134,7 @@ pub(crate) fn execute_candidates<'a>(
                 range.map(get_leaf).collect()
             }),
             payments,
+            account_indexes,
             outcomes,
             change,
             effects: BlockEffects {
@@ -142,6 +147,12 @@ pub(crate) fn execute_candidates<'a>(
             used_groups: mark_used_groups(groups, selected),
         }
     })
+}
+
+fn flatten_groups<'a>(groups: &[&'a [PreparedPayment]]) -> Vec<&'a PreparedPayment> {
+    let mut candidates = Vec::with_capacity(groups.iter().map(|group| group.len()).sum());
+    groups.iter().for_each(|group| candidates.extend(*group));
+    candidates
 }
 
 /// The transfer and the id's hash of each candidate, and whether any is an entry of a transaction.

@@ -28,6 +28,8 @@ pub struct ExecutedBlock {
     pub block: Arc<Block>,
     /// The id of each payment.
     pub ids: Arc<Vec<PaymentId>>,
+    /// [`crate::PreparedPayment::get_account_indexes`] of each payment.
+    pub account_indexes: Arc<Vec<[Option<u32>; 2]>>,
     /// The nodes of the tree of `payments_root` over each 32 consecutive leaves.
     pub chunk_roots: Arc<Vec<Hash>>,
 }
@@ -204,7 +206,7 @@ impl Ledger {
     fn insert_overlay(
         &mut self,
         block: Arc<Block>,
-        Execution { effects, tree, .. }: Execution,
+        Execution { effects, tree, account_indexes, .. }: Execution,
         Parent { version, spec }: Parent,
     ) -> ExecutedBlock {
         let (root, ids) = (block.header.compute_root(), effects.ids.clone());
@@ -213,6 +215,7 @@ impl Ledger {
             .entry(root)
             .or_insert_with(|| Overlay::new(&block, commitment, effects, version));
         self.publish_overlays();
-        ExecutedBlock { root, block, ids, chunk_roots: Arc::new(tree.chunk_roots) }
+        let (account_indexes, chunk_roots) = (account_indexes.into(), tree.chunk_roots.into());
+        ExecutedBlock { root, block, ids, account_indexes, chunk_roots }
     }
 }

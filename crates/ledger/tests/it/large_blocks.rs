@@ -77,7 +77,14 @@ fn build_chain(chain: &TestChain, seed: u64) -> (Vec<Arc<Block>>, Hash) {
         let prepared = prepare_payments(&chain_id, &ledger.get_reader(), &submitted[first_index..]);
         let group_size = rng.random_range(1..5);
         let (built, used_groups) = ledger
-            .build_block(Slot(slot), NodeIndex(0), parent_root, max_count, |_| {
+            .build_block(Slot(slot), NodeIndex(0), parent_root, max_count, |(_, look_up_ids)| {
+                let mut ids = look_up_ids(&Vec::from_iter(prepared.chunks(1)));
+                let mut free_count = max_count;
+                for (index, is_included) in is_included.iter().enumerate() {
+                    let added_count = ids.add_group(index, free_count).unwrap_or(0);
+                    assert_eq!(added_count, usize::from(*is_included), "seed {seed}");
+                    free_count -= added_count;
+                }
                 prepared.chunks(group_size).collect()
             })
             .unwrap();
