@@ -136,7 +136,8 @@ fn main() {
         });
         assert_eq!(executed.block.payments, payments);
         measure_stage(storing, || {
-            store.stage_executed_blocks([(&*executed.block, &executed.ids[..])]).unwrap()
+            let (ids, account_indexes) = (&executed.ids[..], &executed.account_indexes[..]);
+            store.stage_executed_blocks([(&*executed.block, ids, account_indexes)]).unwrap()
         });
         let state_root =
             measure_stage(hashing, || validator.compute_state_root(&built.root).unwrap());

@@ -14,6 +14,7 @@ use ssz::Encode as _;
 
 use crate::{
     DataDirectory, DiskFile, OpenMode, Result, StorageError,
+    account_keys::PartyIndexes,
     disk::parse_numbered_name,
     entry_codec::{self, ParsedRun},
     error::tolerate_data_loss,
@@ -224,6 +225,16 @@ impl IntakeLog {
 
     /// Makes one record durable with one fsync. Returns the number of its segment.
     pub fn append(&mut self, payments: &[Payment], seals: &[u8]) -> Result<u64> {
+        self.append_indexed(payments, &[], seals)
+    }
+
+    /// Like [`IntakeLog::append`], with the known indexes of the accounts of `payments`.
+    pub fn append_indexed(
+        &mut self,
+        payments: &[Payment],
+        known_parties: &[PartyIndexes],
+        seals: &[u8],
+    ) -> Result<u64> {
         if payments.is_empty() {
             return Ok(self.next_number);
         }
@@ -232,7 +243,7 @@ impl IntakeLog {
             None => self.create_segment()?,
         };
         let segment_number = active.segment.name.number;
-        let parties = self.directory.account_keys.index_payments(payments);
+        let parties = self.directory.account_keys.index_payments(payments, known_parties);
         let mut bytes = Vec::with_capacity(size_of_val(payments) + seals.len());
         record::append_record(&mut bytes, |output| {
             (segment_number, payments.len() as u32).ssz_append(output);

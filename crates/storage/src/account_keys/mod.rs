@@ -28,7 +28,7 @@ const SLICE_KEY_COUNT: u32 = 1 << 16;
 const MAX_LOADED_KEY_COUNT: u32 = 1 << 22;
 
 /// The indexes of a payment's sender and recipient; `None` for a key that is stored in full.
-pub(crate) type PartyIndexes = [Option<u32>; 2];
+pub type PartyIndexes = [Option<u32>; 2];
 
 /// The accounts of the finalized state, which only grows.
 pub trait AccountSource: Send + Sync {
@@ -82,15 +82,32 @@ impl AccountKeys {
     }
 
     /// The indexes of the parties of `payments` that are durable in the tables.
-    pub(crate) fn index_payments(&self, payments: &[Payment]) -> Vec<PartyIndexes> {
+    pub(crate) fn index_payments(
+        &self,
+        payments: &[Payment],
+        known: &[PartyIndexes],
+    ) -> Vec<PartyIndexes> {
         let Some(source) = self.get_source() else { return vec![[None; 2]; payments.len()] };
-        retain_below(find_parties(&*source, payments), self.get_durable_count())
+        retain_below(find_parties(&*source, payments, known), self.get_durable_count())
     }
 }
 
-fn find_parties(source: &dyn AccountSource, payments: &[Payment]) -> Vec<PartyIndexes> {
+/// Looks up only the parties that lack an index in `known`, which may be shorter than `payments`. In a
+/// large state, each look-up misses the cache twice.
+fn find_parties(
+    source: &dyn AccountSource,
+    payments: &[Payment],
+    known: &[PartyIndexes],
+) -> Vec<PartyIndexes> {
+    let mut parties = known.to_vec();
+    parties.resize(payments.len(), [None; 2]);
     let keys = payments.iter().flat_map(|payment| [&payment.sender, &payment.recipient]);
-    source.find_indexes(&Vec::from_iter(keys)).as_chunks().0.to_vec()
+    let (unknown_keys, unknown_indexes): (Vec<_>, Vec<_>) =
+        keys.zip(parties.as_flattened_mut()).filter(|(_, index)| index.is_none()).unzip();
+    for (index, found) in unknown_indexes.into_iter().zip(source.find_indexes(&unknown_keys)) {
+        *index = found;
+    }
+    parties
 }
 
 fn retain_below(mut parties: Vec<PartyIndexes>, limit: u32) -> Vec<PartyIndexes> {
@@ -175,12 +192,12 @@ impl DataDirectory {
 
     /// The indexes for the file of `block`. They name only accounts of its parent's state, so genesis
     /// and the blocks alone can rebuild the tables, and no later fork changes their meaning.
-    pub(crate) fn index_block(&self, block: &Block) -> Vec<PartyIndexes> {
+    pub(crate) fn index_block(&self, block: &Block, known: &[PartyIndexes]) -> Vec<PartyIndexes> {
         let Some(source) = self.account_keys.get_source() else {
             return vec![[None; 2]; block.payments.len()];
         };
         let (state_height, account_count) = source.get_extent();
-        let parties = find_parties(&*source, &block.payments);
+        let parties = find_parties(&*source, &block.payments, known);
         let earlier_count = match state_height < block.header.height {
             true => account_count,
             false => count_earlier_accounts(block, &parties).max(self.genesis_account_count),

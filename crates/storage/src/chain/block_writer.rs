@@ -3,7 +3,7 @@
 use slotfin_types::{Block, BlockHeader, PaymentId};
 
 use super::{block_summary::BlockSummary, chunked_body, payment_index::BucketIndex};
-use crate::{DataDirectory, DiskFile, Result, StorageError, record};
+use crate::{DataDirectory, DiskFile, Result, StorageError, account_keys::PartyIndexes, record};
 
 /// The disk writes a part of this size while the next is copied.
 const WRITE_BYTES: usize = 4 << 20;
@@ -16,11 +16,13 @@ const EXPECTED_PAYMENT_BYTES: usize = 100;
 pub(crate) struct BlockContents<'a> {
     pub block: &'a Block,
     pub ids: Option<&'a [PaymentId]>,
+    /// See [`DataDirectory::index_block`].
+    pub known_parties: &'a [PartyIndexes],
 }
 
 impl<'a> From<&'a Block> for BlockContents<'a> {
     fn from(block: &'a Block) -> Self {
-        Self { block, ids: None }
+        Self { block, ids: None, known_parties: &[] }
     }
 }
 
@@ -59,8 +61,11 @@ impl BlockContents<'_> {
                 .then(|| std::thread::Builder::new().spawn_scoped(scope, encode_index).ok());
             let mut bytes = Vec::with_capacity(EXPECTED_PAYMENT_BYTES * entry_count);
             bytes.resize(BlockSummary::get_record_bytes() as usize, 0);
-            let chunk_bytes =
-                chunked_body::append_body(&mut bytes, block, &directory.index_block(block));
+            let chunk_bytes = chunked_body::append_body(
+                &mut bytes,
+                block,
+                &directory.index_block(block, self.known_parties),
+            );
             let summary = BlockSummary::encode_record(block, chunk_bytes);
             bytes[..summary.len()].copy_from_slice(&summary);
             let index = index_thread.flatten().and_then(|thread| thread.join().ok());

@@ -1,6 +1,7 @@
 //! Files that name accounts by index, with damaged, lost and foreign tables of keys.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::Rng as _;
 use slotfin_storage::*;
@@ -122,6 +123,57 @@ fn a_payment_takes_95_bytes_in_a_block_and_an_account_8_in_a_snapshot() {
     let snapshot = SnapshotStore::open(&directory).unwrap().open_snapshot(Height(1)).unwrap();
     let expected = [60_000..70_000, 99_999..100_001].map(|indexes| Some(encode_accounts(indexes)));
     assert!([0, 1].map(|index| snapshot.read_chunk(index)) == expected);
+}
+
+/// Counts the keys that are looked up.
+struct CountingAccounts(TestAccounts, AtomicUsize);
+
+impl AccountSource for CountingAccounts {
+    fn get_extent(&self) -> (Height, u32) {
+        self.0.get_extent()
+    }
+
+    fn find_indexes(&self, keys: &[&AccountKey]) -> Vec<Option<u32>> {
+        self.1.fetch_add(keys.len(), Ordering::SeqCst);
+        self.0.find_indexes(keys)
+    }
+
+    fn find_keys(&self, indexes: &[u32]) -> Vec<Option<AccountKey>> {
+        self.0.find_keys(indexes)
+    }
+}
+
+#[test]
+fn known_indexes_are_not_looked_up_and_give_the_same_files() {
+    let block = make_child(&mut make_random(1), &make_spec().genesis_header, 1, 300);
+    let ids = Vec::from_iter(list_expected_lookups(&block).iter().map(|(id, _)| *id));
+    let known_senders = Vec::from_iter(
+        block
+            .payments
+            .iter()
+            .map(|payment| [TestAccounts::default().find_indexes(&[&payment.sender])[0], None]),
+    );
+    let known_count = known_senders.as_flattened().iter().flatten().count();
+    assert!(known_count > 0);
+    let [without, with] =
+        [(&[][..], 600), (&known_senders[..], 600 - known_count)].map(|(known, expected_count)| {
+            let disk = MemoryDisk::default();
+            let source = Arc::new(CountingAccounts(TestAccounts::default(), AtomicUsize::new(0)));
+            let directory = open_without_source(&disk);
+            directory.set_account_source(source.clone());
+            directory.update_account_keys().unwrap();
+            let mut store = ChainStore::open(&directory).unwrap().0;
+            store.stage_executed_blocks([(&*block, &ids[..], known)]).unwrap();
+            let mut log = IntakeLog::open(&directory, Slot(0), drop).unwrap();
+            log.append_indexed(&block.payments, known, &[]).unwrap();
+            assert_eq!(source.1.load(Ordering::SeqCst), 2 * expected_count);
+            let block_path = format!("staged/{}.block", block.header.compute_root());
+            [&block_path, "intake/000000000000.commits"].map(|path| {
+                let file = disk.open_file(path, OpenMode::Read).unwrap();
+                file.read_at(0, get_length(&disk, path) as usize).unwrap()
+            })
+        });
+    assert!(without == with);
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn a_block_of_many_writes_is_whole_or_absent_after_power_loss() {
             seed_count,
             |directory, progress| {
                 let mut store = ChainStore::open(directory)?.0;
-                store.stage_executed_blocks([(&**block, &ids[..])])?;
+                store.stage_executed_blocks([(&**block, &ids[..], &[][..])])?;
                 advance_chain(&mut store, &chain, progress)
             },
             |disk, progress| {
