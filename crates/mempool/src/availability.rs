@@ -10,6 +10,7 @@ use std::sync::Arc;
 use slotfin_types::{Bitfield, ChainSpec, NodeIndex, UnixMs, hash_parts};
 
 use crate::PoolTime;
+use crate::batch_table::{BatchRun, join_ranges};
 use crate::routes::is_direct_network;
 use crate::store::{Batch, BatchStatus};
 use crate::wire::{BatchRange, ReportedRange};
@@ -223,37 +224,49 @@ impl AvailabilityTracker {
         }
     }
 
-    /// The ranges of a report on `batches`, which are in the order of their positions.
+    /// The ranges of a report on `runs`, which are in the order of their positions.
     pub fn create_ranges<'a>(
         &self,
         time: PoolTime,
-        batches: impl Iterator<Item = &'a Batch>,
+        runs: impl Iterator<Item = BatchRun<'a>>,
     ) -> Vec<ReportedRange> {
         let slot = self.spec.clock.get_slot(time.clock_ms);
-        let batches = Vec::from_iter(batches.filter(|batch| {
-            time.uptime_ms >= batch.status.arrival_ms + MIN_REPORTED_AGE_MS
-                && batch.pending_count > 0
-                && batch.proposed_slot.is_none_or(|proposed_slot| proposed_slot < slot)
-                && batch.status.segment_number.is_some()
-                && !batch.status.has_unknown_sender
+        let runs = Vec::from_iter(runs.filter(|BatchRun { last, .. }| {
+            is_reportable(time, last)
+                && last.proposed_slot.is_none_or(|proposed_slot| proposed_slot < slot)
         }));
         // A report names one batch at each position, so observers that share one take turns.
         let period_index =
             (time.clock_ms / self.spec.clock.timing.batch_report_period_ms()) as usize;
-        let positions =
-            batches.chunk_by(|left, right| left.get_name().position == right.get_name().position);
-        let batches =
-            Vec::from_iter(positions.map(|versions| versions[period_index % versions.len()]));
-        let mut sizes = batches.iter().map(|batch| batch.payment_count);
-        let ranges = BatchRange::from_links(batches.iter().map(|batch| batch.get_link()));
-        let ranges = ranges.into_iter().map(|range| {
-            let payment_count: usize = sizes.by_ref().take(range.batch_count()).sum();
+        let mut ranges = Vec::<(BatchRange, usize)>::new();
+        for versions in runs.chunk_by(|left, right| left.get_range().last == right.get_range().last)
+        {
+            let run =
+                if let [run] = versions { run } else { &versions[period_index % versions.len()] };
+            let (range, payment_count) = (run.get_range(), run.get_counts().payment_count);
+            if let Some(last) = ranges.last_mut()
+                && let Some(joined) = join_ranges(last.0, run.get_previous_id(), range)
+            {
+                *last = (joined, last.1 + payment_count);
+            } else {
+                ranges.push((range, payment_count));
+            }
+        }
+        let ranges = ranges.into_iter().map(|(range, payment_count)| {
             let mean_payment_count = payment_count.div_ceil(range.batch_count()) as u16;
             ReportedRange { range, mean_payment_count }
         });
         let max_count = 3 * self.spec.membership.node_count();
         limit_ranges(ranges.collect(), max_count.clamp(MIN_REPORTED_RANGES, MAX_REPORTED_RANGES))
     }
+}
+
+/// Whether reports name `batch`, outside the slot of a block that holds it.
+pub(crate) fn is_reportable(time: PoolTime, batch: &Batch) -> bool {
+    time.uptime_ms >= batch.status.arrival_ms + MIN_REPORTED_AGE_MS
+        && batch.pending_count > 0
+        && batch.status.segment_number.is_some()
+        && !batch.status.has_unknown_sender
 }
 
 /// Keeps `max_count` ranges, taken from the origins in turn, so that one origin's fragmented batches

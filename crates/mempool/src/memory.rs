@@ -1,9 +1,9 @@
 //! Divides the pool's memory between the origins of batches.
 
-use std::collections::BTreeMap;
-
 use slotfin_ledger::PreparedPayment;
 use slotfin_types::{ChainSpec, Membership, NodeIndex};
+
+use crate::node_map::{NodeKey, NodeMap};
 
 /// The memory of one stored payment with its index entry.
 pub(crate) const PAYMENT_BYTES: usize = size_of::<PreparedPayment>() + 16;
@@ -38,6 +38,15 @@ pub(crate) enum Owner {
     Proposals,
 }
 
+impl NodeKey for Owner {
+    fn get_node(self) -> Option<NodeIndex> {
+        match self {
+            Self::Node(node) => Some(node),
+            Self::UnknownObserver | Self::Proposals => None,
+        }
+    }
+}
+
 impl Owner {
     /// The owner's fraction of a shared resource: its stake, but at least a quarter of an equal
     /// share, so that observers and the smallest members can submit payments too.
@@ -64,7 +73,7 @@ pub(crate) struct MemoryQuota {
     /// The bytes above the first half that may have been stored under a higher limit. Confirmed
     /// batches cannot be dropped, so these bytes do not count against the second half.
     surplus_bytes: usize,
-    owner_bytes: BTreeMap<Owner, usize>,
+    owner_bytes: NodeMap<Owner, usize>,
 }
 
 impl MemoryQuota {
@@ -74,7 +83,7 @@ impl MemoryQuota {
             max_block_payments,
             stored_bytes: 0,
             surplus_bytes: 0,
-            owner_bytes: BTreeMap::new(),
+            owner_bytes: NodeMap::default(),
         }
     }
 
@@ -86,7 +95,7 @@ impl MemoryQuota {
 
     /// The bytes that origins use, and their limit.
     fn compute_origin_bytes(&self) -> (usize, usize) {
-        let proposal_bytes = self.owner_bytes.get(&Owner::Proposals).unwrap_or(&0);
+        let proposal_bytes = self.owner_bytes.get(Owner::Proposals).unwrap_or(&0);
         (self.stored_bytes - proposal_bytes, self.get_max_bytes() - self.get_max_bytes() / 6)
     }
 
@@ -106,18 +115,18 @@ impl MemoryQuota {
 
     pub fn add_bytes(&mut self, owner: Owner, byte_count: usize) {
         self.stored_bytes += byte_count;
-        *self.owner_bytes.entry(owner).or_default() += byte_count;
+        *self.owner_bytes.get_or_insert_default(owner) += byte_count;
     }
 
     pub fn remove_bytes(&mut self, owner: Owner, byte_count: usize) {
         self.stored_bytes -= byte_count;
-        *self.owner_bytes.entry(owner).or_default() -= byte_count;
+        *self.owner_bytes.get_or_insert_default(owner) -= byte_count;
         self.surplus_bytes = self.surplus_bytes.min(self.count_bytes_above_half());
     }
 
     /// Whether `owner` may store one more batch.
     pub fn has_capacity(&self, membership: &Membership, owner: Owner) -> bool {
-        let get_owner_bytes = || self.owner_bytes.get(&owner).copied().unwrap_or(0);
+        let get_owner_bytes = || self.owner_bytes.get(owner).copied().unwrap_or(0);
         let (used_bytes, max_bytes) = self.compute_origin_bytes();
         if owner == Owner::Proposals {
             return get_owner_bytes() < self.get_max_bytes() - max_bytes;

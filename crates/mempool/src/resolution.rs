@@ -107,6 +107,6 @@ fn resolve_range(
     snapshot: &PoolSnapshot,
     range: BatchRange,
 ) -> (Vec<&Arc<SealedBatch>>, Option<BatchRange>) {
-    let batches = snapshot.catalog.range(range.to_names()).map(|(_, entry)| &entry.contents);
+    let batches = snapshot.catalog.iter_range(range.to_names()).map(|entry| &entry.contents);
     range.resolve(batches, |batch| (batch.seal.get_name(), batch.seal.header.previous_id))
 }

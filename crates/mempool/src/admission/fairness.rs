@@ -8,12 +8,13 @@
 //!
 //! Accounts are never freed, so their creation also has a lasting limit: see [`super::allowance`].
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
 use slotfin_ledger::{FlatIndex, KeyHash, KeyedHasher};
 use slotfin_types::AccountKey;
 
 use crate::memory::Owner;
+use crate::node_map::NodeMap;
 
 /// The part of each resource that is shared between origins by stake. A node can use its share of
 /// it whatever the other nodes admit.
@@ -134,7 +135,7 @@ pub(crate) struct UsageTable {
     senders: Vec<(SenderHash, Usage)>,
     /// The positions in `senders`.
     sender_index: FlatIndex,
-    origins: BTreeMap<Owner, Usage>,
+    origins: NodeMap<Owner, Usage>,
     total: Usage,
     reserve_users: HashSet<SenderHash, KeyedHasher>,
     /// The entries that `reserve_users` have sent through the reserve.
@@ -147,7 +148,7 @@ impl UsageTable {
         Self {
             senders: Vec::new(),
             sender_index: FlatIndex::default(),
-            origins: BTreeMap::new(),
+            origins: NodeMap::default(),
             total: Usage::default(),
             reserve_users: HashSet::with_hasher(hasher.clone()),
             reserve_entry_count: 0,
@@ -185,7 +186,7 @@ impl UsageTable {
     }
 
     pub fn get_origin_usage(&self, origin: Owner) -> Usage {
-        self.origins.get(&origin).copied().unwrap_or_default()
+        self.origins.get(origin).copied().unwrap_or_default()
     }
 
     pub fn add_usage(
@@ -200,7 +201,7 @@ impl UsageTable {
                 *usage = *usage + charge;
             }
         }
-        for usage in [self.origins.entry(origin).or_default(), &mut self.total] {
+        for usage in [self.origins.get_or_insert_default(origin), &mut self.total] {
             *usage = *usage + sum;
         }
     }

@@ -125,7 +125,8 @@ impl Pool {
                 self.copy_units(units.values().map(Vec::as_slice).collect());
             }
         }
-        let overdue = self.store.iter_batches().filter(|batch| {
+        self.store.update_runs();
+        let overdue = self.store.iter_unsettled().filter(|batch| {
             batch.grant.is_some_and(|grant| {
                 grant.is_pinned && grant.height + HOLDER_RESEAL_BLOCK_COUNT <= height
             }) && batch.proposed_slot.is_none()

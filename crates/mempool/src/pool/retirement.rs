@@ -24,13 +24,15 @@ impl Pool {
         }
         let (is_retired, anchor_height) = (self.is_retired(), self.spec.get_anchor_header().height);
         let height = self.finality.get_scanned_height().unwrap_or(anchor_height);
-        let remaining =
-            Vec::from_iter(self.store.iter_retained().filter(|batch @ Batch { status, .. }| {
+        self.store.update_runs();
+        let remaining = Vec::from_iter(self.store.iter_unsettled().filter(
+            |batch @ Batch { status, .. }| {
                 (is_retired || status.has_replaced_origin)
                     && status.needs_handover
                     && !status.has_unknown_sender
                     && !self.is_handed_over(batch)
-            }));
+            },
+        ));
         if is_retired {
             let may_stop = remaining.is_empty() && height > anchor_height;
             let remaining_payment_count = remaining.iter().map(|batch| batch.pending_count).sum();
