@@ -131,17 +131,36 @@ fn measure_pool(chain: &TestChain, tps: u64, mut steps: Vec<Vec<PoolInput>>, is_
         std::hint::black_box(&mut cache).iter_mut().step_by(64).for_each(|byte| *byte ^= 1_u8);
         let (duration, packets) = run_step(&node, now, inputs);
         totals[(now / SLOT_MS) as usize] += duration;
-        // The schedule of reports is a rotation, and the peers hold what this node holds.
-        for Outgoing { recipients, packet } in packets {
-            for recipient in recipients.iter().filter(|_| packet.topic == Topic::PaymentControl) {
-                reports
-                    .push(PoolInput::Packet(NodeIndex(NODE_COUNT - recipient.0), packet.clone()));
-            }
-        }
+        reports.extend(reflect_reports(packets));
     }
     let batch_count = node.pool.get_stats().counters.received_batches / SLOT_COUNT;
     let finality = if is_stalled { "stalled" } else { "finalizing" };
     println!("{tps} payments a second, {finality}: {batch_count} batches a slot, {totals:.0?}");
+}
+
+/// Prints the time of a pool that lacks all batches which its peers report, as after a partition.
+/// Its requests get no answer.
+fn measure_repair(chain: &TestChain, steps: Vec<Vec<PoolInput>>) {
+    let [holder, node] = [0; 2].map(|_| chain.start_node(0, 0));
+    let mut totals = [Duration::ZERO; SLOT_COUNT as usize];
+    for (now, inputs) in (0..).step_by(STEP_MS as usize).zip(steps) {
+        let packets =
+            run_step(&holder, now, inputs.into_iter().chain([PoolInput::Tick]).collect()).1;
+        let inputs = reflect_reports(packets).chain([PoolInput::Tick]).collect();
+        totals[(now / SLOT_MS) as usize] += run_step(&node, now, inputs).0;
+    }
+    let request_count = node.pool.get_stats().counters.requested_batches;
+    println!("All batches missing: {request_count} requests, {totals:.0?}");
+}
+
+/// The reports that node 0 receives if its peers hold what it reports in `packets`. Their schedule
+/// is a rotation.
+fn reflect_reports(packets: Vec<Outgoing>) -> impl Iterator<Item = PoolInput> {
+    let reports = packets.into_iter().filter(|it| it.packet.topic == Topic::PaymentControl);
+    reports.flat_map(|Outgoing { recipients, packet }| {
+        let senders = recipients.into_iter().map(|recipient| NodeIndex(NODE_COUNT - recipient.0));
+        senders.map(move |sender| PoolInput::Packet(sender, packet.clone()))
+    })
 }
 
 /// Attempts an import at each of the chain's ticks in one slot. The voter lacks the batches of one
@@ -188,6 +207,7 @@ fn main() {
         for origin_step in [50, 2] {
             measure_import_attempts(&chain, &steps, origin_step);
         }
+        measure_repair(&chain, relay_batches(&steps));
         for is_stalled in [false, true] {
             measure_pool(&chain, tps, relay_batches(&steps), is_stalled);
         }
