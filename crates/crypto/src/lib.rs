@@ -21,11 +21,11 @@ mod wallet_file;
 pub use cpu_time::get_thread_cpu_time;
 pub use ed25519::{
     DEVNET_WALLET_BALANCE, InvalidAccount, SignatureBackend, WalletKey, check_account,
-    compute_devnet_balance, verify_entries, verify_payment, verify_payments, verify_signer,
-    verify_transaction, verify_transactions,
+    compute_devnet_balance, is_framed_root, verify_entries, verify_identity_signatures,
+    verify_payment, verify_payments, verify_signer, verify_transaction, verify_transactions,
 };
 pub use epoch_keys::EpochKeys;
-pub use identity_key::{IdentityKey, verify_identity_signature, verify_identity_signatures};
+pub use identity_key::{IdentityKey, verify_identity_signature};
 pub use key_file::KeyFileError;
 pub use key_ring::KeyRing;
 pub use prover::StandInProver;

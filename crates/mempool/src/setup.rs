@@ -18,6 +18,12 @@ pub trait BatchKeys: Send + Sync {
     /// Signs `signing_root` as this node.
     fn sign_batch(&self, signing_root: &Hash) -> [u8; 64];
 
+    /// Whether a signature on `signing_root` is cheap to verify. That must hold for a fixed fraction
+    /// of all hashes.
+    fn is_preferred_root(&self, _signing_root: &Hash) -> bool {
+        true
+    }
+
     /// Whether `origin` signed `signing_root`.
     fn verify_batch(
         &self,

@@ -2,13 +2,14 @@
 //!
 //! That crate is marked alpha, so its version is pinned.
 
+use std::ops::Range;
+
 use commonware_codec::{Copying, DecodeExt as _, Read};
 use commonware_cryptography::{BatchEntry, BatchVerifier as _};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 
 use super::SignedMessage;
-use crate::bisection::find_valid_items;
 
 /// Below this size, separate checks are faster than one batch check.
 const MIN_BATCH_SIZE: usize = 5;
@@ -45,12 +46,12 @@ fn verify_all(items: &[Item]) -> bool {
     VerifyingKey::verify_batch(generator, items, |_, item| item.to_entry(), &Sequential)
 }
 
-/// Whether each of `messages` has a valid ZIP-215 signature.
-pub(super) fn verify_batch(messages: &[SignedMessage]) -> Vec<bool> {
+/// Returns a check of whether a range of `messages` has only valid ZIP-215 signatures.
+pub(super) fn create_range_check(messages: &[SignedMessage]) -> impl Fn(Range<usize>) -> bool {
     let items = Vec::from_iter(messages.iter().map(|signed| Item {
-        key: decode_array(&signed.key.0),
-        signature: decode_array(&signed.signature.0),
+        key: decode_array(signed.key),
+        signature: decode_array(signed.signature),
         message: signed.message,
     }));
-    find_valid_items(items.len(), usize::MAX, |range| verify_all(&items[range]))
+    move |range| verify_all(&items[range])
 }

@@ -15,8 +15,8 @@ pub fn verify_signer(
     signature: &PaymentSignature,
 ) -> bool {
     let message = &transaction.encode_message(chain_id);
-    SignatureBackend::select_for_cpu().verify_messages(&[SignedMessage { key, signature, message }])
-        == [true]
+    let signed = SignedMessage { key: &key.0, signature: &signature.0, message };
+    SignatureBackend::select_for_cpu().verify_messages(&[signed]) == [true]
 }
 
 /// Checks the structure, each signature, and that each key of a new signer set has prime order.
@@ -40,8 +40,8 @@ pub fn verify_transactions(
         let Ok(message) = message else { continue };
         let pairs = signed.transaction.signers.iter().zip(&signed.signatures);
         signed_messages.extend(pairs.map(|(key, signature)| SignedMessage {
-            key,
-            signature,
+            key: &key.0,
+            signature: &signature.0,
             message,
         }));
     }

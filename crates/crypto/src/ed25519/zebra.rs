@@ -1,12 +1,13 @@
 //! Verification with `ed25519-zebra`, whose curve library has AVX2 code.
 
+use std::ops::Range;
+
 use ed25519_zebra::{VerificationKeyBytes, batch};
 
 use super::SignedMessage;
-use crate::bisection::find_valid_items;
 
 fn create_item(signed: &SignedMessage) -> batch::Item {
-    (VerificationKeyBytes::from(signed.key.0), signed.signature.0.into(), signed.message).into()
+    (VerificationKeyBytes::from(*signed.key), (*signed.signature).into(), signed.message).into()
 }
 
 fn verify_all(items: &[batch::Item]) -> bool {
@@ -18,8 +19,8 @@ fn verify_all(items: &[batch::Item]) -> bool {
     verifier.verify(commonware_rand::rng()).is_ok()
 }
 
-/// Whether each of `messages` has a valid ZIP-215 signature.
-pub(super) fn verify_batch(messages: &[SignedMessage]) -> Vec<bool> {
+/// Returns a check of whether a range of `messages` has only valid ZIP-215 signatures.
+pub(super) fn create_range_check(messages: &[SignedMessage]) -> impl Fn(Range<usize>) -> bool {
     let items: Vec<_> = messages.iter().map(create_item).collect();
-    find_valid_items(items.len(), usize::MAX, |range| verify_all(&items[range]))
+    move |range| verify_all(&items[range])
 }
