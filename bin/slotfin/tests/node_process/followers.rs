@@ -78,3 +78,26 @@ fn a_follower_needs_a_checkpoint_file_and_refuses_the_directory_of_a_member() {
     network.start_ready_nodes(1);
     start_follower(&network, "data-0", &[&upstream]).assert_exit(1, "node 0");
 }
+
+#[test]
+fn a_follower_is_not_ready_below_a_height_that_was_reported_before_its_start() {
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.slot_duration_ms = 2_000;
+    network.write_genesis();
+    network.write_file("checkpoint.json", "[]");
+    let read_height = |process: &NodeProcess| {
+        wait_for_value(|| process.send_request("/v1/status", None)["finalized"]["height"].as_u64())
+    };
+    let node = network.start_node(0);
+    let mut lagging = start_follower(&network, "lagging", &[&node.api_address]);
+    lagging.wait_until_ready();
+    lagging.send_signal(Signal::TERM);
+    assert_eq!(lagging.wait_for_exit_code(), Some(0));
+    let lagging = start_follower(&network, "lagging", &[&allocate_address()]);
+    let height = read_height(&lagging);
+    wait_until(|| read_height(&node) > height);
+
+    let follower = start_follower(&network, "wiped", &[&lagging.api_address]);
+    wait_until(|| follower.read_log().contains("finalized") && read_height(&follower) == height);
+    assert_eq!(follower.send_request("/v1/status", None)["sync_state"], "syncing");
+}

@@ -1,6 +1,6 @@
 //! Runs a follower's chain, and executes its effects with HTTP in place of the transport.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -26,6 +26,8 @@ use crate::{
 pub(super) struct Follower {
     pub spec: Arc<ChainSpec>,
     pub clock: Clock,
+    /// Monotonic, so that a correction of `clock` also corrects the slot of the start.
+    pub start_time: Instant,
     pub directory: DataDirectory,
     pub view: ChainView,
     pub executor: ChainExecutor,
@@ -85,8 +87,12 @@ impl Follower {
                 header,
                 ..
             })) => {
-                let slot = self.spec.clock.get_slot(self.clock.read_ms());
-                if self.status.record_finalization(slot, checkpoint, header) {
+                let (uptime_ms, now) =
+                    (self.start_time.elapsed().as_millis() as u64, self.clock.read_ms());
+                let [start_slot, slot] =
+                    [now.saturating_sub(uptime_ms), now].map(|time| self.spec.clock.get_slot(time));
+                let epoch = self.view.get_epochs().get_sets().get_latest().epoch;
+                if self.status.record_finalization(start_slot..=slot, epoch, checkpoint, header) {
                     self.directory.set_data_loss(None)?;
                 }
                 log_finality(&self.status.subscribe_status().borrow());

@@ -7,7 +7,10 @@ mod polling;
 mod status;
 mod upstream;
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 
 use anyhow::{Context as _, ensure};
 use slotfin_api::TlsCertificate;
@@ -84,6 +87,8 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     let listeners = bind_api_listeners(&config.api)?;
     let certificate = listeners.tls.as_ref().map(|(_, certificate)| certificate.clone());
     let locked = LockedDirectory::open(disk, &spec)?;
+    // No earlier process of this directory answers any longer.
+    let start_time = Instant::now();
     let sets = load_sets(&spec, Some(&config.checkpoint_file), &locked)?;
     locked.bind_to_node(None)?;
     locked.check_layout()?;
@@ -134,6 +139,7 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     let follower = Follower {
         spec,
         clock,
+        start_time,
         directory,
         view,
         executor,

@@ -1,9 +1,11 @@
 //! A follower's status, in the form in which the API reads a replica's.
 
+use std::ops::RangeInclusive;
+
 use parking_lot::Mutex;
 use slotfin_api::UpstreamReport;
 use slotfin_replica::{ReplicaStatus, SigningBlocker, SyncState};
-use slotfin_types::{Bitfield, BlockHeader, Checkpoint, NodeIndex, Slot};
+use slotfin_types::{Bitfield, BlockHeader, Checkpoint, Epoch, NodeIndex, Slot};
 use tokio::sync::watch;
 
 /// A follower becomes ready with a checkpoint that is at most this far behind its clock.
@@ -63,19 +65,27 @@ impl FollowerStatus {
         self.status.send_modify(|status| raise_head(status, checkpoint, header));
     }
 
-    /// Returns whether the follower has become ready.
+    /// Returns whether the follower has become ready. `process_slots` are the slots from the start
+    /// of the process until now, and `epoch` is the latest one.
     pub(super) fn record_finalization(
         &self,
-        current_slot: Slot,
+        process_slots: RangeInclusive<Slot>,
+        epoch: Epoch,
         checkpoint: Checkpoint,
         header: BlockHeader,
     ) -> bool {
-        let mut has_become_ready = false;
+        let ((start_slot, current_slot), mut has_become_ready) =
+            (process_slots.into_inner(), false);
+        // As in L5, nothing that was finalized before the start is above such a checkpoint. An old
+        // set can finalize its terminal block again at any later time.
+        let is_after_start =
+            checkpoint.round.to_slot() > start_slot && checkpoint.round.to_epoch() == epoch;
         self.status.send_modify(|status| {
             raise_head(status, checkpoint, header);
             (status.finalized, status.finalized_header) = (checkpoint, header);
             // A slow clock is current for some block of a long sync, but not for its target.
             has_become_ready = status.sync_state != SyncState::Ready
+                && is_after_start
                 && current_slot <= checkpoint.round.to_slot() + MAX_READY_LAG_SLOTS
                 && status.justified.round.to_slot() <= current_slot + MAX_READY_LAG_SLOTS;
             if has_become_ready {
@@ -124,34 +134,41 @@ mod tests {
     use std::sync::Arc;
 
     use slotfin_storage::{DataDirectory, MemoryDisk};
-    use slotfin_types::{ChainSpec, Epoch, Genesis};
+    use slotfin_types::{ChainSpec, Genesis};
 
     use super::*;
     use crate::replica_driver::read_stored_status;
 
     #[test]
-    fn readiness_needs_a_recent_checkpoint_and_no_proof_far_ahead_of_the_clock() {
+    fn readiness_needs_a_recent_checkpoint_from_after_the_start_and_no_proof_far_ahead_of_the_clock()
+     {
         let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
         let directory = DataDirectory::open(Arc::new(MemoryDisk::default()), &spec).unwrap();
         let create_checkpoint =
             |slot| Checkpoint { round: Epoch(0).get_vote_round(Slot(slot)), ..Default::default() };
-        for (finalized_slot, verified_slot, expected) in [
-            (97, 100, false),
-            (98, 100, true),
-            (102, 102, true),
-            (103, 103, false),
-            (100, 103, false),
+        for (start_slot, epoch, finalized_slot, verified_slot, expected) in [
+            (0, 0, 97, 100, false),
+            (0, 0, 98, 100, true),
+            (0, 0, 102, 102, true),
+            (0, 0, 103, 103, false),
+            (0, 0, 100, 103, false),
+            (100, 0, 99, 99, false),
+            (99, 0, 99, 99, false),
+            (99, 0, 100, 100, true),
+            (99, 1, 100, 100, false),
         ] {
             let status =
                 FollowerStatus::new(read_stored_status(&directory).unwrap(), [].into_iter());
             let header = BlockHeader::default();
             status.record_verification(create_checkpoint(verified_slot), header);
-            status.record_finalization(Slot(100), create_checkpoint(finalized_slot), header);
+            let (slots, checkpoint) =
+                (Slot(start_slot)..=Slot(100), create_checkpoint(finalized_slot));
+            status.record_finalization(slots, Epoch(epoch), checkpoint, header);
             let sync_state = status.subscribe_status().borrow().sync_state;
             assert_eq!(
                 sync_state == SyncState::Ready,
                 expected,
-                "{finalized_slot}, {verified_slot}"
+                "{start_slot}, {epoch}, {finalized_slot}, {verified_slot}"
             );
         }
     }
