@@ -5,7 +5,7 @@ use std::{net::IpAddr, num::NonZeroU32, time::Duration};
 use axum::{
     Extension,
     extract::State,
-    http::header::CONTENT_TYPE,
+    http::{HeaderMap, header::CONTENT_TYPE},
     response::{IntoResponse as _, Response},
 };
 use bytes::Bytes;
@@ -85,6 +85,8 @@ fn build_response(frame: Vec<u8>) -> Response {
         ("after_round" = Option<u64>, Query, description = "The wait ends at a proof of a later round. The default is 0."),
         ("wait_ms" = inline(Option<WaitMs>), Query,
             description = "Waits this long for such a proof. Values over 120000 mean 120000."),
+        ("prefer" = Option<String>, Header,
+            description = "With `candidate`, the wait also ends with the header of a block that has no proof yet."),
     ),
     responses(
         (status = 200, description = "The proof with the header of its block.",
@@ -97,15 +99,20 @@ pub(super) async fn get_finality(
     State(state): State<SharedState>,
     Extension(client): Extension<IpAddr>,
     query: QueryParameters,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
     let after_round = Round(query.parse_value("after_round")?.unwrap_or(0));
     let wait_duration = parse_wait_duration(query)?;
     check_enabled(&state)?;
     let (source, mut is_stopping) =
         (state.backend.get_sync_source()?, state.is_stopping.subscribe());
+    // Unlike a query parameter, a header is ignored by earlier releases.
+    let prefers_candidate = headers.get("prefer").is_some_and(|value| value == "candidate");
     tokio::select! {
+        biased;
         _ = timeout(wait_duration, source.wait_for_finality(after_round)) => {}
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
+        frame = source.wait_for_candidate(), if prefers_candidate => return Ok(build_response(frame)),
     }
     let frame = source.encode_report();
     state.limits.check_request_rate(client, frame.len()).map(|()| build_response(frame))

@@ -28,6 +28,19 @@ async fn a_poll_ends_with_a_later_round_or_its_timeout_also_on_a_node_that_is_no
 }
 
 #[tokio::test]
+async fn a_candidate_ends_a_poll_that_prefers_it_unless_there_is_a_later_proof() {
+    let server = TestServer::start();
+    server.node.finalize_block(Vec::new());
+    for (round, expected) in [(0, "4"), (4, "candidate")] {
+        let url =
+            format!("http://{}/v1/finality?after_round={round}&wait_ms=120000", server.address);
+        let request = reqwest::Client::builder().no_proxy().build().unwrap().get(url);
+        let response = request.header("prefer", "candidate").send().await.unwrap();
+        assert_eq!(response.text().await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn bad_requests_and_disabled_routes_are_refused() {
     let server = TestServer::start();
     assert_error(server.post("/v1/sync", "x").await, 400, ErrorCode::Malformed, &["body"]).await;

@@ -86,6 +86,7 @@ impl Chain {
                 self.context.emit_event(ChainEvent::BlockOmitsPayments(executed.root));
             }
             self.context.emit_event(ChainEvent::BlockImported(executed.block.header));
+            self.view.get_feed().publish_candidate(&executed.block);
         }
         self.proposals.handle_import(executed.root);
         self.importer.insert_block(&mut self.context, executed);

@@ -1,4 +1,4 @@
-//! What the chain's thread publishes for followers with each finalization.
+//! What the chain's thread publishes for followers with each import and each finalization.
 
 use std::{
     collections::VecDeque,
@@ -31,6 +31,8 @@ impl FinalizedTip {
 
 pub(crate) struct FinalityFeed {
     pub(super) tip: watch::Sender<FinalizedTip>,
+    /// The last executed block, which followers download before it has a proof.
+    pub(super) candidate: watch::Sender<Weak<Block>>,
     recent_headers: Mutex<VecDeque<(Hash, BlockHeader)>>,
     /// Apart from those of peers, so that anonymous clients cannot take a member's pins.
     states: Mutex<ServedStates>,
@@ -40,9 +42,14 @@ impl FinalityFeed {
     pub fn new(header: BlockHeader, finality: Option<CertifiedCheckpoint>) -> Self {
         Self {
             tip: watch::Sender::new(FinalizedTip { header, finality, block: Weak::new() }),
+            candidate: watch::Sender::default(),
             recent_headers: Mutex::new([(header.compute_root(), header)].into()),
             states: Mutex::default(),
         }
+    }
+
+    pub fn publish_candidate(&self, block: &Arc<Block>) {
+        self.candidate.send_replace(Arc::downgrade(block));
     }
 
     /// Precedes the write of `finality`, which the followers' downloads thus overlap. `block` is its
@@ -65,10 +72,11 @@ impl FinalityFeed {
         states.add_state(state);
     }
 
-    /// The block of the published proof, if it has `root` and is still in memory.
+    /// The block of the published proof or the candidate, if it has `root` and is still in memory.
     pub(super) fn find_block(&self, root: &Hash) -> Option<Arc<Block>> {
-        let tip = self.tip.borrow();
-        tip.block.upgrade().filter(|_| tip.header.compute_root() == *root)
+        let tip_block = self.tip.borrow().block.upgrade();
+        let candidate = self.candidate.borrow().upgrade();
+        tip_block.into_iter().chain(candidate).find(|block| block.header.compute_root() == *root)
     }
 
     pub(super) fn find_header(&self, root: &Hash) -> Option<BlockHeader> {

@@ -9,6 +9,6 @@ mod server;
 
 pub(crate) use feed::FinalityFeed;
 pub use frame::{MAX_FRAME_BYTES, count_unpadded_bytes};
-pub use report::{FinalityReport, Relevance, ReportError, VerifiedFinality};
+pub use report::{FinalityReport, Relevance, ReportError, VerifiedFinality, decode_candidate};
 pub use request::SyncRequest;
 pub use server::SyncServer;

@@ -13,6 +13,18 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 1;
+/// Replaces `FORMAT_VERSION` in a frame with only the header of a candidate.
+const CANDIDATE_FORMAT: u8 = 2;
+
+pub(super) fn encode_candidate(header: BlockHeader) -> Packet {
+    Packet::new(Topic::Sync, Slot(0), &(CANDIDATE_FORMAT, header))
+}
+
+/// The header in `frame`, if it announces a block without a proof. Nothing in it is verified.
+pub fn decode_candidate(frame: &[u8]) -> Option<BlockHeader> {
+    let (format, header) = <(u8, BlockHeader)>::from_ssz_bytes(decode_frame(frame)?).ok()?;
+    (format == CANDIDATE_FORMAT).then_some(header)
+}
 
 /// The body of `GET /v1/finality`. Nothing in it is verified.
 #[derive(Clone, Debug, Encode, Decode)]

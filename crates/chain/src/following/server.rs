@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotfin_types::{Block, BlockHeader, Epoch, Hash, NodeIndex, Round, Slot, Topic, UnixMs};
 
-use super::{FinalityReport, SyncRequest, frame::encode_frame};
+use super::{FinalityReport, SyncRequest, frame::encode_frame, report::encode_candidate};
 use crate::{
     ChainExecutor, ChainView, JobResult,
     job::{HeldData, ServeTask, Task, TaskOutput},
@@ -30,6 +30,19 @@ impl SyncServer {
     /// Returns once a checkpoint after `round` is finalized.
     pub async fn wait_for_finality(&self, round: Round) {
         let _ = self.view.get_feed().tip.subscribe().wait_for(|tip| tip.get_round() > round).await;
+    }
+
+    /// Returns the frame that announces the last executed block, once that is above the reported one.
+    pub async fn wait_for_candidate(&self) -> Vec<u8> {
+        let feed = self.view.get_feed();
+        let mut candidates = feed.candidate.subscribe();
+        loop {
+            let header = candidates.borrow_and_update().upgrade().map(|block| block.header);
+            if let Some(header) = header.filter(|it| it.height > feed.tip.borrow().header.height) {
+                return encode_frame(&encode_candidate(header));
+            }
+            candidates.changed().await.expect("the feed holds the sender");
+        }
     }
 
     /// The frame of the current [`FinalityReport`].

@@ -1,10 +1,16 @@
 //! A follower of the cluster's nodes. Its jobs take no time, and by default neither do its exchanges.
 
-use std::{collections::VecDeque, num::NonZeroU64, sync::Arc};
+use std::{
+    collections::VecDeque,
+    num::NonZeroU64,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
 
 use slotfin_chain::{
     ChainConfig, ChainError, ChainInput, ChainOutput, FinalityReport, HistoryError, PaymentStatus,
-    ReportError, SyncRequest, SyncServer,
+    ReportError, SyncRequest, SyncServer, decode_candidate,
 };
 use slotfin_types::{
     Certificate, ChainCommand, ChainSpec, Checkpoint, Epoch, Height, NodeIndex, Outgoing, Packet,
@@ -210,6 +216,41 @@ fn a_prefetched_block_is_invisible_until_its_proof_which_then_needs_no_request()
     follower.handle_report(0, &follower.fetch_report(0)).unwrap();
     assert_eq!(follower.request_count, 2);
     follower.assert_same_history(&cluster.nodes[0]);
+}
+
+#[test]
+fn a_candidate_passes_two_followers_invisibly_and_its_proof_then_needs_no_request() {
+    let mut cluster = Cluster::new(1, 1);
+    let mut first = Follower::from_indexes(&cluster, &[0]);
+    let mut second = Follower::new(&cluster, &[&first.node], Node::default());
+    let poll_candidate = |follower: &Follower| {
+        let wait = pin!(follower.upstreams[0].0.wait_for_candidate());
+        match wait.poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(frame) => decode_candidate(&frame),
+            Poll::Pending => None,
+        }
+    };
+    cluster.submit_payments(0, 20, VALID_SIGNATURE);
+    cluster.run_for(SLOT_MS);
+    let (header, _) = cluster.build_block(0, cluster.get_slot(), cluster.spec.anchor.root);
+    assert_eq!(poll_candidate(&second), None);
+    for follower in [&mut first, &mut second] {
+        assert_eq!(poll_candidate(follower), Some(header));
+        follower.now = cluster.now;
+        follower.pass_input(ChainInput::Prefetch(to_node_index(0), header));
+        follower.poll_upstreams();
+        assert_eq!((follower.get_height(), follower.request_count), (Height(0), 1));
+    }
+    let round = header.slot.to_vote_round();
+    cluster.send_finalize(0, Checkpoint { round, root: header.compute_root() });
+    for follower in [&mut first, &mut second] {
+        follower.poll_upstreams();
+        assert_eq!((follower.get_height(), follower.request_count), (Height(1), 1));
+        assert_eq!(
+            (poll_candidate(follower), decode_candidate(&follower.fetch_report(0))),
+            (None, None)
+        );
+    }
 }
 
 #[test]

@@ -18,6 +18,10 @@ impl SyncSource for ChainSyncSource {
         Box::pin(self.server.wait_for_finality(round))
     }
 
+    fn wait_for_candidate(&self) -> BoxFuture<'_, Vec<u8>> {
+        Box::pin(self.server.wait_for_candidate())
+    }
+
     fn encode_report(&self) -> Vec<u8> {
         self.server.encode_report(self.slot_clock.get_slot(self.clock.read_ms()))
     }

@@ -1,11 +1,15 @@
-//! Polls each upstream for finality proofs, and passes the verified ones to the chain.
+//! Polls each upstream for finality proofs, and passes the verified ones to the chain. Between two
+//! proofs an upstream announces a candidate, so that only the proof remains to be fetched.
 
 use std::{sync::Arc, time::Duration};
 
 use rayon::prelude::*;
-use slotfin_chain::{ChainInput, FinalityReport, Relevance, ReportError};
-use slotfin_types::{Certificate, ChainCommand, Round, Slot};
-use tokio::{task::spawn_blocking, time::sleep};
+use slotfin_chain::{ChainInput, FinalityReport, Relevance, ReportError, decode_candidate};
+use slotfin_types::{Certificate, ChainCommand, Hash, Round, Slot};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use super::{driver::Follower, status::to_node_index};
 
@@ -13,6 +17,8 @@ use super::{driver::Follower, status::to_node_index};
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A poll waits this long, so that each new proof ends it.
 const WAIT_SLOTS: u32 = 2;
+/// An upstream whose candidate is not finalized announces no other for this long.
+const CANDIDATE_PENALTY_SLOTS: u32 = 8;
 
 /// What the polls of one upstream have shown.
 #[derive(Default)]
@@ -22,6 +28,16 @@ struct PollState {
     /// Whether it answers, so that a poll may wait.
     is_working: bool,
     has_forged: bool,
+    /// Its last candidate, and until when that excludes another unless it is finalized.
+    candidate: Option<(Hash, Instant)>,
+}
+
+impl PollState {
+    /// Bounds the downloads and executions that an upstream can waste.
+    fn accepts_candidate(&mut self, verified_root: Hash, now: Instant) -> bool {
+        self.candidate.take_if(|(root, end_time)| *root == verified_root || *end_time <= now);
+        self.is_working && !self.has_forged && self.candidate.is_none()
+    }
 }
 
 impl Follower {
@@ -31,14 +47,26 @@ impl Follower {
         loop {
             let min_interval = sleep(MIN_POLL_INTERVAL);
             let wait = if state.is_working { WAIT_SLOTS * slot_duration } else { Duration::ZERO };
-            let (result, is_faulty) =
-                match self.upstreams[index].fetch_report(state.round, wait).await {
-                    Err(cause) => (Err(cause), false),
-                    Ok(frame) => match self.handle_report(index, &frame, &mut state).await {
-                        Ok(slot) => (Ok(slot), false),
-                        Err(error) => (Err(error.to_string()), true),
-                    },
-                };
+            let accepts_candidate =
+                state.accepts_candidate(self.status.get_verified_root(), Instant::now());
+            let answer =
+                self.upstreams[index].fetch_report(state.round, wait, accepts_candidate).await;
+            if accepts_candidate
+                && let Some(header) = answer.as_deref().ok().and_then(decode_candidate)
+            {
+                let end_time = Instant::now() + CANDIDATE_PENALTY_SLOTS * slot_duration;
+                state.candidate = Some((header.compute_root(), end_time));
+                self.pass_input(ChainInput::Prefetch(to_node_index(index), header));
+                min_interval.await;
+                continue;
+            }
+            let (result, is_faulty) = match answer {
+                Err(cause) => (Err(cause), false),
+                Ok(frame) => match self.handle_report(index, &frame, &mut state).await {
+                    Ok(slot) => (Ok(slot), false),
+                    Err(error) => (Err(error.to_string()), true),
+                },
+            };
             state.is_working = result.is_ok();
             self.status.record_poll(index, result, |nodes| {
                 self.pass_input(ChainInput::Command(ChainCommand::SetReachablePeers(nodes)))
@@ -107,5 +135,26 @@ impl Follower {
             self.pass_input(ChainInput::Finality(upstream, Box::new(verified)));
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upstream_announces_no_candidate_until_its_last_is_finalized_or_the_penalty_ends() {
+        let (root, start) = (Hash([1; 32]), Instant::now());
+        let end_time = start + Duration::from_secs(32);
+        for (verified_root, now, has_forged, expected) in [
+            (Hash([2; 32]), start, false, false),
+            (Hash([2; 32]), end_time, false, true),
+            (root, start, false, true),
+            (root, end_time, true, false),
+        ] {
+            let candidate = Some((root, end_time));
+            let mut state = PollState { is_working: true, has_forged, candidate, round: Round(0) };
+            assert_eq!(state.accepts_candidate(verified_root, now), expected);
+        }
     }
 }

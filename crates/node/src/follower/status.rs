@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use parking_lot::Mutex;
 use slotfin_api::UpstreamReport;
 use slotfin_replica::{ReplicaStatus, SigningBlocker, SyncState};
-use slotfin_types::{Bitfield, BlockHeader, Checkpoint, Epoch, NodeIndex, Slot};
+use slotfin_types::{Bitfield, BlockHeader, Checkpoint, Epoch, Hash, NodeIndex, Slot};
 use tokio::sync::watch;
 
 /// A follower becomes ready with a checkpoint that is at most this far behind its clock.
@@ -59,6 +59,11 @@ impl FollowerStatus {
 
     pub(super) fn is_verified(&self, checkpoint: Checkpoint) -> bool {
         self.status.borrow().justified == checkpoint
+    }
+
+    /// The block of the highest verified proof.
+    pub(super) fn get_verified_root(&self) -> Hash {
+        self.status.borrow().justified.root
     }
 
     pub(super) fn record_verification(&self, checkpoint: Checkpoint, header: BlockHeader) {

@@ -85,9 +85,18 @@ impl Upstream {
     }
 
     /// The frame of the upstream's report, once it has a proof after `round`, or after `wait`.
-    pub async fn fetch_report(&self, round: Round, wait: Duration) -> Result<Vec<u8>, String> {
+    /// If `accepts_candidate`, it may be that of a candidate instead.
+    pub async fn fetch_report(
+        &self,
+        round: Round,
+        wait: Duration,
+        accepts_candidate: bool,
+    ) -> Result<Vec<u8>, String> {
         let query = [("after_round", round.0), ("wait_ms", wait.as_millis() as u64)];
-        let request = self.http.get(format!("{}/v1/finality", self.secret_url)).query(&query);
+        let mut request = self.http.get(format!("{}/v1/finality", self.secret_url)).query(&query);
+        if accepts_candidate {
+            request = request.header("prefer", "candidate");
+        }
         fetch_frame(request.timeout(wait + REQUEST_TIMEOUT), &Semaphore::new(MAX_BUFFERED_BYTES))
             .await
     }
