@@ -12,7 +12,9 @@ use tokio::{
 
 use crate::{
     address_cache::AddressCache,
-    addresses::{MAX_ADVERTISED_ADDRESSES, UnprovenSchedule, is_address_allowed},
+    addresses::{
+        MAX_ADVERTISED_ADDRESSES, UnprovenSchedule, compute_dial_interval, is_address_allowed,
+    },
     class::CONNECTIONS_PER_PEER,
     connection::Connection,
     error::{ConnectionError, run_with_timeout},
@@ -136,8 +138,9 @@ impl AttemptContext {
             (self.state.get_addresses(&self.peer), self.peer.address.lock().clone());
         let mut advertised = known.list_advertised();
         advertised.retain(|address| Some(address) != configured.as_ref());
-        let allows_unproven =
-            schedule.admit_round(&advertised, Instant::now(), self.state.addresses.has_quorum());
+        let member_count = self.state.sets.get_latest().set.iter_members().count();
+        let interval = compute_dial_interval(member_count, self.state.addresses.has_quorum());
+        let allows_unproven = schedule.admit_round(&advertised, Instant::now(), interval);
         let advertised = advertised.into_iter().enumerate().filter(|(index, address)| {
             allows_unproven
                 || self.advertised_caches[*index].leads_to(address, |it| known.is_proven(it))

@@ -17,6 +17,6 @@ pub(crate) use exchange::{
     request_missing_records,
 };
 pub use policy::{AddressSettings, find_private_network};
-pub(crate) use policy::{UnprovenSchedule, is_address_allowed};
+pub(crate) use policy::{UnprovenSchedule, compute_dial_interval, is_address_allowed};
 pub(crate) use record::MAX_ADVERTISED_ADDRESSES;
 pub use record::check_advertised_addresses;

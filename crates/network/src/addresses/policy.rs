@@ -6,12 +6,10 @@ use std::{net::IpAddr, sync::LazyLock, time::Duration};
 use ipnet::IpNet;
 use tokio::time::Instant;
 
-const MIN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_INTERVAL: Duration = Duration::from_secs(60);
-/// Replaces `MAX_INTERVAL` while this node lacks sessions with a quorum, which a minority cannot cause.
-const MAX_INTERVAL_WITHOUT_QUORUM: Duration = Duration::from_secs(2);
-/// Changed addresses are dialed at once, but at most this often.
-const CHANGE_INTERVAL: Duration = Duration::from_secs(10);
+/// It also applies while this node lacks sessions with a quorum, which a minority cannot cause.
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
+/// So all members together dial the addresses of one record at most 100 times a second.
+const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// The special-purpose ranges that do not lead to one host on the internet. In IPv6 these are all
 /// but `2000::/3`, and the ranges in it that embed an IPv4 address.
@@ -44,39 +42,32 @@ pub(crate) fn is_address_allowed(host: IpAddr, private_networks: &[IpNet]) -> bo
         || private_networks.iter().any(|network| network.contains(&host.to_canonical()))
 }
 
+/// The time between two rounds of an [`UnprovenSchedule`].
+pub(crate) fn compute_dial_interval(member_count: usize, has_quorum: bool) -> Duration {
+    match has_quorum {
+        true => MIN_INTERVAL.max(INTERVAL_PER_MEMBER * member_count as u32),
+        false => MIN_INTERVAL,
+    }
+}
+
 /// When to dial the advertised addresses of one peer whose hosts have not proved its identity.
-/// Neither a new record nor a session resets the back-off, because the peer controls both.
+/// Neither a new record nor a session raises the rate, because the peer controls both.
 #[derive(Default)]
 pub(crate) struct UnprovenSchedule {
-    /// The time of the last round of attempts, and the interval that follows it.
-    last_round: Option<(Instant, Duration)>,
+    /// When the last round was due. Changed addresses take the next round ahead of that time.
+    last_due_time: Option<Instant>,
     addresses: Vec<String>,
-    last_early_round: Option<Instant>,
 }
 
 impl UnprovenSchedule {
     /// Whether to dial `addresses` at `now`. If so, it counts that round.
-    pub fn admit_round(&mut self, addresses: &[String], now: Instant, has_quorum: bool) -> bool {
-        if addresses.is_empty() {
-            return false;
+    pub fn admit_round(&mut self, addresses: &[String], now: Instant, interval: Duration) -> bool {
+        let due_time = self.last_due_time.map_or(now, |time| now.max(time + interval));
+        let lead = if addresses == self.addresses { Duration::ZERO } else { interval };
+        let is_admitted = !addresses.is_empty() && due_time <= now + lead;
+        if is_admitted {
+            (self.last_due_time, self.addresses) = (Some(due_time), addresses.to_vec());
         }
-        let max_interval = if has_quorum { MAX_INTERVAL } else { MAX_INTERVAL_WITHOUT_QUORUM };
-        let interval = match self.last_round {
-            Some((time, interval)) if now < time + interval.min(max_interval) => {
-                if addresses == self.addresses
-                    || self.last_early_round.is_some_and(|time| now < time + CHANGE_INTERVAL)
-                {
-                    return false;
-                }
-                self.last_early_round = Some(now);
-                interval
-            }
-            Some((time, interval)) if now < time + 2 * MAX_INTERVAL => {
-                max_interval.min(2 * interval)
-            }
-            _ => MIN_INTERVAL,
-        };
-        (self.last_round, self.addresses) = (Some((now, interval)), addresses.to_vec());
-        true
+        is_admitted
     }
 }

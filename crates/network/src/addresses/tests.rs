@@ -122,34 +122,39 @@ fn a_private_address_needs_its_own_allowance() {
 }
 
 /// The seconds of the rounds, if the dialer asks in each of `seconds` with the address of that second.
-fn list_rounds(seconds: impl Iterator<Item = u64>, get_port: impl Fn(u64) -> u64) -> Vec<u64> {
+fn list_rounds(
+    member_count: usize,
+    seconds: impl Iterator<Item = u64>,
+    get_port: impl Fn(u64) -> u64,
+) -> Vec<u64> {
     let (mut schedule, start) = (UnprovenSchedule::default(), Instant::now());
     let admit_round = |second: &u64| {
-        let addresses = [format!("a:{}", get_port(*second))];
-        schedule.admit_round(&addresses, start + Duration::from_secs(*second), true)
+        let (addresses, interval) =
+            ([format!("a:{}", get_port(*second))], compute_dial_interval(member_count, true));
+        schedule.admit_round(&addresses, start + Duration::from_secs(*second), interval)
     };
     seconds.filter(admit_round).collect()
 }
 
 #[test]
-fn unproven_addresses_back_off_to_a_minute_whatever_their_signer_does() {
-    assert_eq!(list_rounds(0..200, |_| 1), [0, 1, 3, 7, 15, 31, 63, 123, 183]);
-    assert_eq!(list_rounds(0..200, |second| second / 100)[6..], [63, 100, 160]);
+fn a_thousand_members_dial_unproven_addresses_every_ten_seconds_whatever_their_signer_does() {
+    assert_eq!(list_rounds(1_000, 0..40, |_| 1), [0, 10, 20, 30]);
+    assert_eq!(list_rounds(1_000, 0..50, |second| u64::from(second >= 13)), [0, 10, 13, 30, 40]);
     // The peer has a session between the ranges.
-    assert_eq!(list_rounds((0..70).chain(80..130), |_| 1)[6..], [63, 123]);
-    assert_eq!(list_rounds((0..70).chain(200..205), |_| 1)[6..], [63, 200, 201, 203]);
-    let flood_rounds = list_rounds(0..700, |second| second);
+    assert_eq!(list_rounds(1_000, (0..12).chain(15..25), |_| 1), [0, 10, 20]);
+    let flood_rounds = list_rounds(1_000, 0..700, |second| second);
     assert_eq!(flood_rounds.iter().filter(|second| **second >= 100).count(), 60);
 }
 
 #[test]
-fn unproven_addresses_are_dialed_every_two_seconds_while_the_node_lacks_a_quorum() {
+fn unproven_addresses_are_dialed_every_two_seconds_in_a_small_network_or_without_a_quorum() {
+    assert_eq!(list_rounds(200, 0..76, |_| 1)[35..], [70, 72, 74]);
     let (mut schedule, start) = (UnprovenSchedule::default(), Instant::now());
     let rounds = (0..110).filter(|second| {
-        let has_quorum = !(70..76).contains(second);
-        schedule.admit_round(&["a:1".into()], start + Duration::from_secs(*second), has_quorum)
+        let interval = compute_dial_interval(1_000, !(70..76).contains(second));
+        schedule.admit_round(&["a:1".into()], start + Duration::from_secs(*second), interval)
     });
-    assert_eq!(Vec::from_iter(rounds.skip(6)), [63, 70, 72, 74, 76, 80, 88, 104]);
+    assert_eq!(Vec::from_iter(rounds.skip(6)), [60, 70, 72, 74, 84, 94, 104]);
 }
 
 /// All nodes start at once, with the same three seeds, and every third withholds its answers. A
