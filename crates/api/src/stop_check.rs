@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use slotfin_types::{
-    NodeIndex,
+    Bitfield, MAX_CLOCK_SKEW_MS, NodeIndex,
     api::ErrorCode,
-    session_graph::{SessionGraph, find_connected_quorum, format_nodes, format_unconnected_pairs},
+    session_graph::{SessionGraph, format_nodes, format_unconnected_pairs, has_signing_quorum},
 };
 use tokio::{
     sync::Mutex,
@@ -21,14 +21,18 @@ struct Query {
     result: Option<ApiResult<()>>,
 }
 
-/// Queries the peers at most once a slot. Requests share a query that starts after their arrival:
+/// Starts a check at most once a slot. Requests share one that starts after their arrival:
 /// an earlier one could precede the stop of another node.
 #[derive(Default)]
 pub(crate) struct StopChecker {
     last_query: Mutex<Option<Query>>,
 }
 
-fn describe_refusal(backend: &dyn Backend, graph: &SessionGraph) -> ApiError {
+fn describe_refusal(
+    backend: &dyn Backend,
+    graph: &SessionGraph,
+    live_nodes: &Bitfield,
+) -> ApiError {
     if !backend.subscribe_status().borrow().is_quorum_reachable {
         let message = "this node reaches no quorum, so it signs nothing and cannot judge the others; \
                        it may stop if /health is 200 on nodes with two thirds of stake";
@@ -36,7 +40,7 @@ fn describe_refusal(backend: &dyn Backend, graph: &SessionGraph) -> ApiError {
     }
     let spec = backend.get_sets().get_latest();
     let absent_nodes = (spec.set.iter_members().map(|(node, _)| node))
-        .filter(|node| *node != backend.get_node_index() && !graph.contains_key(&node.to_usize()));
+        .filter(|node| *node != backend.get_node_index() && !live_nodes.contains(node.to_usize()));
     let message = format!(
         "no connected quorum would sign without this node; nodes that are silent or not live: {}; \
          nodes without a session with each other: {}",
@@ -52,13 +56,35 @@ async fn query_peers(backend: &dyn Backend, deadline: Instant) -> ApiResult<()> 
     while let Ok(Some((peer, nodes))) = timeout_at(deadline, answers.recv()).await {
         sessions.insert(peer, nodes);
     }
-    let graph = (backend.get_peer_reports().into_iter().filter(|peer| peer.is_live))
-        .filter_map(|peer| Some((peer.node.to_usize(), sessions.remove(&peer.node)?)))
-        .collect();
-    match find_connected_quorum(&backend.get_sets().get_latest().membership, &graph).is_empty() {
-        true => Err(describe_refusal(backend, &graph)),
-        false => Ok(()),
+    let (mut graph, mut live_nodes) = (SessionGraph::new(), Bitfield::default());
+    for peer in backend.get_peer_reports() {
+        // A peer that signs nothing still confirms the clocks of the others, if its own is right.
+        let is_counted = peer.is_live || peer.clock_offset_ms.unsigned_abs() <= MAX_CLOCK_SKEW_MS;
+        let Some(nodes) = sessions.remove(&peer.node).filter(|_| is_counted) else { continue };
+        graph.insert(peer.node.to_usize(), nodes);
+        if peer.is_live {
+            live_nodes.insert(peer.node.to_usize());
+        }
     }
+    match has_signing_quorum(&backend.get_sets().get_latest().membership, &graph, &live_nodes) {
+        true => Ok(()),
+        false => Err(describe_refusal(backend, &graph, &live_nodes)),
+    }
+}
+
+/// The nodes notice a peer's return only with their next probes, when its `/health` may already be
+/// 200. So a refusal in the first half of `duration` counts only if a second query confirms it.
+async fn confirm_refusal<F: Future<Output = ApiResult<()>>>(
+    duration: Duration,
+    query: impl Fn(Instant) -> F,
+) -> ApiResult<()> {
+    let (retry_time, deadline) = (Instant::now() + duration / 2, Instant::now() + duration);
+    let result = query(deadline).await;
+    if result.is_ok() || Instant::now() > retry_time {
+        return result;
+    }
+    sleep_until(retry_time).await;
+    query(deadline).await
 }
 
 impl StopChecker {
@@ -82,6 +108,32 @@ impl StopChecker {
             None => {}
         }
         let query = last_query.insert(Query { start: Instant::now(), result: None });
-        query.result.insert(query_peers(backend, query.start + slot_duration).await).clone()
+        let result =
+            confirm_refusal(slot_duration, |deadline| query_peers(backend, deadline)).await;
+        query.result.insert(result).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_is_confirmed_after_half_a_slot_and_no_check_exceeds_the_slot() {
+        for (heal_ms, answer_ms, expected) in [
+            (0, 10, (true, 10)),
+            (600, 10, (true, 2_010)),
+            (9_000, 10, (false, 2_010)),
+            (9_000, 9_000, (false, 4_000)),
+        ] {
+            let start = Instant::now();
+            let query = |deadline: Instant| async move {
+                sleep_until(deadline.min(Instant::now() + Duration::from_millis(answer_ms))).await;
+                let is_healed = start.elapsed().as_millis() >= heal_ms;
+                is_healed.then_some(()).ok_or(ApiError::new(ErrorCode::NoFinality, String::new()))
+            };
+            let result = confirm_refusal(Duration::from_secs(4), query).await;
+            assert_eq!((result.is_ok(), start.elapsed().as_millis()), expected);
+        }
     }
 }

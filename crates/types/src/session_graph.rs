@@ -4,25 +4,48 @@ use std::collections::BTreeMap;
 
 use crate::{Bitfield, Membership};
 
-/// Each signing node, with the nodes that it reaches.
+/// Each node, with the nodes that it reaches.
 pub type SessionGraph = BTreeMap<usize, Bitfield>;
 
 /// Bounds the size of a message.
 const MAX_NAMED_NODES: usize = 16;
 
+/// Those of `nodes` that have a quorum with their sessions inside `peers`. Both are in `graph`.
+fn select_connected_nodes(
+    membership: &Membership,
+    graph: &SessionGraph,
+    nodes: &Bitfield,
+    peers: &Bitfield,
+) -> Bitfield {
+    let has_quorum = |node: &usize| {
+        let is_connected = |peer: &usize| {
+            peer == node || (graph[node].contains(*peer) && graph[peer].contains(*node))
+        };
+        let connected = peers.iter().filter(is_connected).collect();
+        membership.is_quorum(membership.sum_node_stake(&connected))
+    };
+    nodes.iter().filter(has_quorum).collect()
+}
+
+/// Whether a quorum of the running nodes in `graph` goes on signing. A live node opens slots while a
+/// quorum answers its probes (R9), and signs while it reaches a quorum that opens slots (L2).
+pub fn has_signing_quorum(
+    membership: &Membership,
+    graph: &SessionGraph,
+    live_nodes: &Bitfield,
+) -> bool {
+    let running: Bitfield = graph.keys().copied().collect();
+    let live = running.iter().filter(|node| live_nodes.contains(*node)).collect();
+    let opening = select_connected_nodes(membership, graph, &live, &running);
+    let signing = select_connected_nodes(membership, graph, &opening, &opening);
+    membership.is_quorum(membership.sum_node_stake(&signing))
+}
+
 /// The largest set of nodes in `graph` of which each, with its sessions inside the set, has a quorum.
-/// A node signs only while it reaches a quorum, so each removal can cause further ones.
 pub fn find_connected_quorum(membership: &Membership, graph: &SessionGraph) -> Bitfield {
     let mut nodes: Bitfield = graph.keys().copied().collect();
     loop {
-        let has_quorum = |node: &usize| {
-            let is_connected = |peer: &usize| {
-                peer == node || (graph[node].contains(*peer) && graph[peer].contains(*node))
-            };
-            let connected = nodes.iter().filter(is_connected).collect();
-            membership.is_quorum(membership.sum_node_stake(&connected))
-        };
-        let remaining: Bitfield = nodes.iter().filter(has_quorum).collect();
+        let remaining = select_connected_nodes(membership, graph, &nodes, &nodes);
         if remaining == nodes {
             return nodes;
         }

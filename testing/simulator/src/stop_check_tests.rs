@@ -4,27 +4,24 @@
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use slotfin_replica::PeerReport;
 use slotfin_testkit::{conditions::FaultWindow, scenario::FaultKind};
-use slotfin_types::{
-    NodeIndex, UnixMs,
-    session_graph::{SessionGraph, find_connected_quorum},
-};
+use slotfin_types::{Bitfield, NodeIndex, UnixMs, session_graph::has_signing_quorum};
 
 use crate::{
     cluster::Cluster,
     recovery_tests::{get_status, run_fault, start_ready_cluster},
 };
 
-/// What node 0 learns: the peers that are live in its view, each with the nodes that it reaches.
-fn query_sessions(cluster: &Cluster) -> SessionGraph {
-    let list_peers =
-        |node: usize| cluster.hosts[node].get_running_process().unwrap().replica.get_peer_reports();
-    let live_peers = list_peers(0).into_iter().filter(|peer| peer.is_live);
-    let list_sessions = |node| {
-        let peers = list_peers(node).into_iter().filter(|peer| peer.is_reachable);
-        (node, peers.map(|peer| peer.node.to_usize()).collect())
+/// The verdict of node 0, from its view of its peers and the nodes that each of them reaches.
+fn check_stop(cluster: &Cluster) -> bool {
+    let list_peers = |node: usize, is_selected: fn(&PeerReport) -> bool| -> Bitfield {
+        let reports = cluster.hosts[node].get_running_process().unwrap().replica.get_peer_reports();
+        reports.into_iter().filter(is_selected).map(|peer| peer.node.to_usize()).collect()
     };
-    live_peers.map(|peer| list_sessions(peer.node.to_usize())).collect()
+    let list_sessions = |node| (node, list_peers(node, |peer| peer.is_reachable));
+    let graph = list_sessions(0).1.iter().map(list_sessions).collect();
+    has_signing_quorum(&cluster.spec.membership, &graph, &list_peers(0, |peer| peer.is_live))
 }
 
 /// Whether the check lets node 0 stop, and whether the others then finalize.
@@ -41,20 +38,22 @@ fn run_stop(seed: u64) -> (bool, bool) {
         cluster.fault_windows.push(window);
     }
     run_fault(cluster, FaultKind::Kill {}, &[], 16_000);
-    let spec = cluster.spec.clone();
-    let may_stop = !find_connected_quorum(&spec.membership, &query_sessions(cluster)).is_empty();
+    let may_stop = check_stop(cluster);
     let mut run_without_node = |duration_ms| {
         run_fault(cluster, FaultKind::Kill {}, &[0], duration_ms);
         (1..node_count as usize).map(|node| get_status(cluster, node).finalized.round).max()
     };
-    let [first_round, last_round] = [12_000, 24_000].map(&mut run_without_node);
+    // The answers of node 0 keep clocks plausible for 3 slots, whose rounds may end later.
+    let [first_round, last_round] = [20_000, 24_000].map(&mut run_without_node);
     (may_stop, last_round > first_round)
 }
 
-/// The check is conservative if a node's quorum includes a peer that signs nothing, as in seed 192.
+/// In the last seeds, a node's quorum includes a peer that signs nothing. The chain survives three of
+/// those stops.
 #[test]
 fn the_stop_check_refuses_exactly_the_stops_that_halt_the_chain() {
-    let results: Vec<_> = (0..24).into_par_iter().map(run_stop).collect();
+    let results: Vec<_> =
+        (0..24).into_par_iter().chain([192, 201, 230, 1_639, 4_502]).map(run_stop).collect();
     let count_results = |expected| results.iter().filter(|result| **result == expected).count();
     assert_eq!(count_results((true, false)), 0, "{results:?}");
     assert_eq!(count_results((false, true)), 0, "{results:?}");
