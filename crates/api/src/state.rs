@@ -105,7 +105,7 @@ impl ApiState {
             latency: LatencySampler::default(),
             replication: ReplicationMonitor::default(),
             stop_checker: StopChecker::default(),
-            sync_queues: SyncQueues::new(),
+            sync_queues: SyncQueues::new(&config),
             is_follower: backend.list_upstreams().is_some(),
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
             sync_stall: SyncStallMonitor::new(backend.get_spec().clock.timing),

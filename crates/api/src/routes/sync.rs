@@ -21,7 +21,7 @@ use super::{
     payments::{WaitMs, parse_wait_duration},
 };
 use crate::{
-    ApiError, ApiResult,
+    ApiConfig, ApiError, ApiResult,
     blocking::{FairQueue, run_blocking},
     limits::check_body_size,
     parameters::QueryParameters,
@@ -31,32 +31,83 @@ use crate::{
 const MAX_REQUEST_BYTES: usize = 1 << 10;
 const MAX_CONCURRENT_RECENT_READS: usize = 4;
 const MAX_CONCURRENT_HISTORY_READS: usize = 2;
-/// The default of `api.max_history_mbit_s` on a member, whose votes share the uplink.
-const MEMBER_HISTORY_MBIT_S: NonZeroU32 = NonZeroU32::new(50).expect("it is positive");
+/// The default of `api.max_follower_mbit_s` on a member, whose votes share the uplink.
+const MEMBER_RECENT_MBIT_S: u32 = 200;
+/// The default of `api.max_history_mbit_s` on a member.
+const MEMBER_HISTORY_MBIT_S: u32 = 50;
+/// Each default is at most the measured uplink divided by this.
+const UPLINK_DIVISOR: u32 = 4;
+/// A proof is due at all followers at once, so this much of the rate may be sent ahead.
+const RECENT_BURST_DURATION: Duration = Duration::from_millis(500);
 
-/// Followers that catch up or backfill do not delay those that keep up.
-pub(crate) struct SyncQueues {
-    recent: FairQueue,
-    history: FairQueue,
-    /// When the answers for history so far have been sent at their rate.
-    history_end_time: tokio::sync::Mutex<Instant>,
+/// Shares a rate equally between clients.
+struct PacedQueue {
+    reads: FairQueue,
+    configured_mbit_s: Option<NonZeroU32>,
+    member_mbit_s: u32,
+    burst_duration: Duration,
+    /// When the answers so far have been sent at their rate.
+    end_time: tokio::sync::Mutex<Instant>,
 }
 
-impl SyncQueues {
-    pub(crate) fn new() -> Self {
-        Self {
-            recent: FairQueue::new("recent blocks for followers", MAX_CONCURRENT_RECENT_READS),
-            history: FairQueue::new("history for followers", MAX_CONCURRENT_HISTORY_READS),
-            history_end_time: Instant::now().into(),
-        }
+impl PacedQueue {
+    /// `None` means no limit.
+    fn select_mbit_s(&self, is_member: bool, measured_mbit_s: Option<u32>) -> Option<NonZeroU32> {
+        let share_mbit_s = measured_mbit_s.unwrap_or(u32::MAX) / UPLINK_DIVISOR;
+        let default_mbit_s = NonZeroU32::new(share_mbit_s.clamp(1, self.member_mbit_s));
+        self.configured_mbit_s.or(default_mbit_s.filter(|_| is_member))
     }
 
     /// Returns once an answer of `byte_count` may start at a total rate of `mbit_s`. A cancelled wait
     /// reserves nothing, so clients that disconnect build no backlog.
     async fn wait_for_send_time(&self, byte_count: usize, mbit_s: NonZeroU32) {
-        let mut end_time = self.history_end_time.lock().await;
-        sleep_until(*end_time).await;
-        *end_time = Instant::now() + Duration::from_micros(8 * byte_count as u64) / mbit_s.get();
+        let mut end_time = self.end_time.lock().await;
+        if *end_time > Instant::now() + self.burst_duration {
+            sleep_until(*end_time - self.burst_duration).await;
+        }
+        *end_time = Instant::now().max(*end_time)
+            + Duration::from_micros(8 * byte_count as u64) / mbit_s.get();
+    }
+
+    async fn pace_response(&self, state: &ApiState, frame: Vec<u8>) -> Response {
+        let (spec, node) = (state.backend.get_sets().get_latest(), state.backend.get_node_index());
+        let measured_mbit_s = state.status.borrow().uplink.measured_mbit_s;
+        if let Some(mbit_s) =
+            self.select_mbit_s(spec.set.get_member(node).is_some(), measured_mbit_s)
+        {
+            self.wait_for_send_time(frame.len(), mbit_s).await;
+        }
+        build_response(frame)
+    }
+}
+
+/// Followers that catch up or backfill do not delay those that keep up.
+pub(crate) struct SyncQueues {
+    recent: PacedQueue,
+    history: PacedQueue,
+}
+
+impl SyncQueues {
+    pub(crate) fn new(config: &ApiConfig) -> Self {
+        Self {
+            recent: PacedQueue {
+                reads: FairQueue::new(
+                    "proofs and recent blocks for followers",
+                    MAX_CONCURRENT_RECENT_READS,
+                ),
+                configured_mbit_s: config.max_follower_mbit_s,
+                member_mbit_s: MEMBER_RECENT_MBIT_S,
+                burst_duration: RECENT_BURST_DURATION,
+                end_time: Instant::now().into(),
+            },
+            history: PacedQueue {
+                reads: FairQueue::new("history for followers", MAX_CONCURRENT_HISTORY_READS),
+                configured_mbit_s: config.max_history_mbit_s,
+                member_mbit_s: MEMBER_HISTORY_MBIT_S,
+                burst_duration: Duration::ZERO,
+                end_time: Instant::now().into(),
+            },
+        }
     }
 }
 
@@ -114,8 +165,11 @@ pub(super) async fn get_finality(
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
         frame = source.wait_for_candidate(), if prefers_candidate => return Ok(build_response(frame)),
     }
+    let queue = &state.sync_queues.recent;
+    let _permits = queue.reads.acquire_permits(client).await?;
     let frame = source.encode_report();
-    state.limits.check_request_rate(client, frame.len()).map(|()| build_response(frame))
+    state.limits.check_request_rate(client, frame.len())?;
+    Ok(queue.pace_response(&state, frame).await)
 }
 
 /// Headers, a part of a block or of a state, a handover or the pending change, for a follower.
@@ -144,20 +198,14 @@ pub(super) async fn answer_sync_request(
     })?;
     let queue = if read.is_recent { &queues.recent } else { &queues.history };
     // The read holds the permits even if the client disconnects, and the pacing holds them after it.
-    let permits = queue.acquire_permits(client).await?;
+    let permits = queue.reads.acquire_permits(client).await?;
     let (frame, _permits) = run_blocking(move || ((read.read_answer)(), permits)).await?;
-    let is_member =
-        || backend.get_sets().get_latest().set.get_member(backend.get_node_index()).is_some();
-    let mbit_s =
-        state.config.max_history_mbit_s.or_else(|| is_member().then_some(MEMBER_HISTORY_MBIT_S));
     // History does not count toward the client's rate: a follower's backfill would use it up, and
     // its polls would be refused.
     if read.is_recent {
         state.limits.check_request_rate(client, frame.len())?;
-    } else if let Some(mbit_s) = mbit_s {
-        queues.wait_for_send_time(frame.len(), mbit_s).await;
     }
-    Ok(build_response(frame))
+    Ok(queue.pace_response(&state, frame).await)
 }
 
 #[cfg(test)]
@@ -168,13 +216,42 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn history_leaves_at_its_rate_and_a_cancelled_answer_takes_none_of_it() {
-        let (queues, start) = (SyncQueues::new(), Instant::now());
+        let (queue, start) = (SyncQueues::new(&ApiConfig::default()).history, Instant::now());
+        let mbit_s = queue.select_mbit_s(true, None).unwrap();
         for _ in 0..11 {
-            queues.wait_for_send_time(625_000, MEMBER_HISTORY_MBIT_S).await;
-            assert!(
-                queues.wait_for_send_time(1 << 30, MEMBER_HISTORY_MBIT_S).now_or_never().is_none()
-            );
+            queue.wait_for_send_time(625_000, mbit_s).await;
+            assert!(queue.wait_for_send_time(1 << 30, mbit_s).now_or_never().is_none());
         }
         assert_eq!(start.elapsed(), Duration::from_secs(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn six_proofs_leave_a_member_at_once_and_further_ones_at_the_rate() {
+        let queue = SyncQueues::new(&ApiConfig::default()).recent;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let (mbit_s, start) = (queue.select_mbit_s(true, None).unwrap(), Instant::now());
+        for expected_ms in [0, 0, 0, 0, 0, 0, 100, 200] {
+            queue.wait_for_send_time(2_500_000, mbit_s).await;
+            assert_eq!(start.elapsed(), Duration::from_millis(expected_ms));
+        }
+    }
+
+    #[test]
+    fn the_default_rates_leave_a_member_half_of_its_measured_uplink() {
+        for (configured, is_member, measured, expected) in [
+            (0, true, Some(900), [200, 50]),
+            (0, true, Some(100), [25, 25]),
+            (0, true, Some(3), [1, 1]),
+            (0, false, Some(100), [0, 0]),
+            (80, true, Some(100), [80, 25]),
+            (80, false, None, [80, 0]),
+        ] {
+            let max_follower_mbit_s = NonZeroU32::new(configured);
+            let queues =
+                SyncQueues::new(&ApiConfig { max_follower_mbit_s, ..ApiConfig::default() });
+            let rates = [queues.recent, queues.history]
+                .map(|queue| queue.select_mbit_s(is_member, measured));
+            assert_eq!(rates, expected.map(NonZeroU32::new));
+        }
     }
 }

@@ -41,6 +41,19 @@ async fn a_candidate_ends_a_poll_that_prefers_it_unless_there_is_a_later_proof()
 }
 
 #[tokio::test]
+async fn proofs_and_recent_blocks_wait_for_the_rate_of_followers() {
+    let max_follower_mbit_s = Some(1.try_into().unwrap());
+    let server = TestServer::with_config(ApiConfig { max_follower_mbit_s, ..ApiConfig::default() });
+    let start = std::time::Instant::now();
+    // Each answer takes 48 ms of the rate, of which 500 ms may be sent ahead.
+    for _ in 0..20 {
+        assert_eq!(server.post("/v1/sync", "recent").await.bytes().await.unwrap().len(), 6_000);
+    }
+    assert_eq!(server.get("/v1/finality").await.status(), 200);
+    assert!(start.elapsed().as_millis() >= 20 * 48 - 500);
+}
+
+#[tokio::test]
 async fn bad_requests_and_disabled_routes_are_refused() {
     let server = TestServer::start();
     assert_error(server.post("/v1/sync", "x").await, 400, ErrorCode::Malformed, &["body"]).await;
