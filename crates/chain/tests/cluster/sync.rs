@@ -83,10 +83,11 @@ fn syncs_from_one_honest_peer_among_faulty_ones() {
 #[test]
 fn falls_back_to_blocks_when_the_only_snapshot_holder_stops_midway() {
     let mut cluster = Cluster::new(6, 3);
-    cluster.nodes[0].config.snapshot_interval_blocks = Some(1_000.try_into().unwrap());
+    cluster.nodes[0].config.snapshot_interval_blocks =
+        (3 * SNAPSHOT_INTERVAL_BLOCKS).try_into().ok();
     cluster.restart_node(0);
     let checkpoint = cluster.finalize_slots(3 * SNAPSHOT_INTERVAL_BLOCKS, 5);
-    // A restart drops the recent states that node 0 would serve from memory.
+    // After a restart from a snapshot of its tip, node 0 has no state that a header verifies.
     cluster.restart_node(0);
     cluster.wipe_node(2);
     cluster.send_finalize(2, checkpoint);

@@ -8,7 +8,7 @@ use slotfin_types::{ChainCommand, Checkpoint, Height, NodeIndex};
 
 use crate::{
     harness::{Cluster, SLOT_MS},
-    node::{VALID_SIGNATURE, create_proof},
+    node::{VALID_SIGNATURE, create_proof, derive_account},
     wire::*,
 };
 
@@ -141,34 +141,61 @@ fn a_sync_is_stalled_only_while_no_peer_serves_it() {
     assert!(!cluster.nodes[1].has_finalized(checkpoint) && !view.get_progress().is_stalled);
 }
 
-/// Sync finalizes only at attached proofs, which their sender may omit. 32 blocks are its window.
+/// Sync stores blocks only with attached proofs, which their sender may omit. 32 blocks are its window.
 #[test]
-#[should_panic(expected = "unfinalized blocks in memory")]
-fn known_issue_a_sync_without_attached_proofs_holds_all_its_blocks_in_memory() {
-    let count_held_blocks = |has_proofs: bool| {
+fn a_sync_without_attached_proofs_holds_one_window_of_blocks() {
+    for has_proofs in [true, false] {
         let mut cluster = Cluster::new(1, 2);
         cluster.nodes[1].process = None;
         let checkpoint = cluster.finalize_slots(100, 5);
         cluster.nodes[1].config.snapshot_interval_blocks = None;
         cluster.restart_node(1);
+        let max_height = Rc::new(Cell::new(Height(0)));
+        let served_height = max_height.clone();
         cluster.packet_filter = Some(Box::new(move |_, _, packet| match get_selector(packet) {
             Some(BODY_SELECTOR) => {
                 let mut part = decode_message::<BodyPart>(packet);
                 part.proof.take_if(|_| !has_proofs);
                 packet.body = encode_message(BODY_SELECTOR, &part).body;
-                // The sync stops before its target, whose proof would finalize all blocks.
-                part.request.height <= Height(80)
+                part.request.height <= served_height.get()
             }
             selector => selector != Some(STATE_SELECTOR),
         }));
+        // The sync stops before its target, whose proof would finalize all blocks.
+        max_height.set(Height(80));
         cluster.send_finalize(1, checkpoint);
         cluster.run_for(2 * SLOT_MS);
         let view = cluster.nodes[1].get_view();
-        let block_count = view.get_progress().unfinalized_block_count;
-        assert_eq!(view.get_tip().height + block_count, Height(80));
-        block_count
-    };
-    assert_eq!(count_held_blocks(true), 0);
-    let block_count = count_held_blocks(false);
-    assert!(block_count <= 32, "{block_count} unfinalized blocks in memory");
+        let held = (view.get_tip().height, view.get_progress().unfinalized_block_count);
+        assert_eq!(held, if has_proofs { (Height(80), 0) } else { (Height(0), 80 % 32) });
+        // The balances are ahead of the durable tip, so they are not served.
+        assert_eq!(view.get_balance(&derive_account(0)).is_ok(), has_proofs);
+
+        max_height.set(Height(100));
+        cluster.run_for(5 * SLOT_MS);
+        cluster.assert_same_history(1, 0);
+        cluster.restart_node(1);
+        cluster.assert_same_history(1, 0);
+    }
+}
+
+/// After an outage no block follows the tip, so only the state of its parent can be verified.
+#[test]
+fn a_restarted_node_serves_the_state_below_its_tip() {
+    let mut cluster = Cluster::new(1, 2);
+    for index in 0..2 {
+        cluster.nodes[index].config.payment_scale = 1_024.try_into().unwrap();
+        cluster.restart_node(index);
+    }
+    cluster.nodes[1].partition = 1;
+    let checkpoint = cluster.finalize_slots(6, 20);
+    cluster.restart_node(0);
+    cluster.nodes[1].partition = 0;
+    cluster.packet_filter = Some(Box::new(|_, _, packet| {
+        get_selector(packet) != Some(BODY_SELECTOR)
+            || decode_message::<BodyPart>(packet).request.height == Height(6)
+    }));
+    cluster.send_finalize(1, checkpoint);
+    cluster.run_for(SLOT_MS);
+    assert!(cluster.nodes[1].has_finalized(checkpoint));
 }
