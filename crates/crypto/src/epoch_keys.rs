@@ -51,23 +51,28 @@ impl EpochKeys {
             tables.pop_first();
         }
         let table = tables.entry(epoch).or_default().clone();
-        let previous = tables.get(&(epoch - 1)).and_then(|table| table.get().cloned().flatten());
+        let nearest = (tables.values().filter_map(|table| table.get()?.clone()))
+            .min_by_key(|keys| keys.get_epoch().0.abs_diff(epoch.0));
         drop(tables);
-        table.get_or_init(|| self.decode_keys(&spec, previous).map(Arc::new)).clone()
+        table.get_or_init(|| self.decode_keys(&spec, nearest).map(Arc::new)).clone()
     }
 
+    /// Decodes only the keys that neither `nearest` nor the last change has. It stays on the calling
+    /// thread: a rayon worker that waited here could steal a job that waits for these keys.
     fn decode_keys(
         &self,
         spec: &ChainSpec,
-        previous: Option<Arc<ValidatorKeys>>,
+        nearest: Option<Arc<ValidatorKeys>>,
     ) -> Option<ValidatorKeys> {
         let mut known_keys = ProvenKeys::clone(&self.proven_keys.lock());
-        if let Some((keys, spec)) = previous.zip(self.sets.get_for_epoch(spec.epoch - 1)) {
+        if let Some(keys) = nearest
+            && let Some(spec) = self.sets.get_for_epoch(keys.get_epoch())
+        {
             let entries = spec.set.validators.iter();
             let entries = entries.map(|entry| (entry.public_key, entry.proof_of_possession));
             known_keys.extend(entries.zip(keys.get_points().iter().copied()));
         }
-        let keys = spec.set.validators.par_iter().map(|entry| {
+        let keys = spec.set.validators.iter().map(|entry| {
             let known_key = known_keys.get(&(entry.public_key, entry.proof_of_possession));
             known_key.copied().or_else(|| PublicKey::uncompress(&entry.public_key.0).ok())
         });

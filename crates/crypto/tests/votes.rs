@@ -3,7 +3,11 @@
 
 mod support;
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, Barrier, mpsc},
+    thread,
+    time::Duration,
+};
 
 use blst::min_sig::Signature;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -11,7 +15,7 @@ use slotfin_crypto::{
     EpochKeys, KeyError, Prover, StandInProver, ValidatorKeys, get_thread_cpu_time,
 };
 use slotfin_types::{
-    BlockHeader, BlsSignature, Certificate, ChainSpec, NodeIndex, PartialCertificate, Proof,
+    BlockHeader, BlsSignature, Certificate, ChainSpec, Epoch, NodeIndex, PartialCertificate, Proof,
     Proposal, ProverProfile, Roster, Round, Signatures, Verified,
 };
 use support::{Network, VOTE};
@@ -197,4 +201,29 @@ fn signatures_that_cancel_give_no_proof() {
     signatures[1].0[0] ^= SIGN_FLAG;
     let prover = create_prover(&network, ProverProfile::Test);
     assert_eq!(prover.prove_votes(&[Verified::assume_verified(partial)], 1.0), None);
+}
+
+/// A rayon worker that waits inside the initializer of an epoch's keys steals other jobs, which may
+/// need the same keys.
+#[test]
+fn the_keys_of_another_epoch_are_decoded_without_a_rayon_worker() {
+    let network = Network::new(2, 8);
+    let mut later_spec = network.spec.clone();
+    later_spec.epoch = Epoch(1);
+    let later_keys = ValidatorKeys::new(&later_spec).unwrap();
+    let keys = EpochKeys::new(Arc::new(network.spec.clone()).into(), later_keys);
+    let votes = PartialCertificate::clone(&network.sign_votes(0));
+
+    let barrier = Arc::new(Barrier::new(rayon::current_num_threads() + 1));
+    let worker_barrier = barrier.clone();
+    rayon::spawn_broadcast(move |_| {
+        worker_barrier.wait();
+        worker_barrier.wait();
+    });
+    barrier.wait();
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(keys.verify_partial(votes).is_some()));
+    let result = receiver.recv_timeout(Duration::from_secs(60));
+    barrier.wait();
+    assert_eq!(result, Ok(true));
 }
