@@ -26,3 +26,7 @@ The run passed with lag 2. The p99 was 7.05 s before the cut and 9.47 s over the
 A node received 6,400 batches for those 12,000 payments, so the number of batches multiplies every cost but the first.
 
 **The factor of six in the packets was our misreading.** A node's own sockets sent about 4,000 segments with data and 3,600 pure acknowledgements in a slot, 1,900 a second. The machine's counter gave 8,500 a second for each node, because the tunnel carries each segment over further TCP connections.
+
+## 1,000 nodes with a cheaper pool
+
+**Question.** The pool's passes and the verification of relayed batches now cost about half in their benchmarks, and relays have their origins' shares. Does that end the collapse of 1,000 real nodes, and what is the largest cost then? 256 nodes did not collapse before, so no smaller network answers it.
