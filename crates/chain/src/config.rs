@@ -12,8 +12,8 @@ pub struct ChainConfig {
     /// A snapshot is written after this many finalized blocks. The default is at least 512, and
     /// grows with the state, so that snapshots write no more bytes than blocks do.
     pub snapshot_interval_blocks: Option<NonZeroU64>,
-    /// A snapshot is also written after this many finalized payments. The default is at least
-    /// 1,000,000, and grows with the state, so that snapshots write 40 bytes for each payment.
+    /// A snapshot is also written after this many finalized payments. The default is 1,000,000 to
+    /// 16,000,000, and grows with the state, so that snapshots write 40 bytes for each payment.
     pub snapshot_interval_payments: Option<NonZeroU64>,
     /// Deletes finalized blocks that are more than this many below the tip, which bounds disk use.
     /// It is off because the node can then serve neither their receipts and statuses nor a peer's
