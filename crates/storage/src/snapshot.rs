@@ -222,6 +222,13 @@ impl Snapshot {
         &self.table.metadata
     }
 
+    /// Records that the account source was loaded from this snapshot, which has verified the keys that
+    /// it omits. [`DataDirectory::update_account_keys`] then compares them in steps, not all at once.
+    pub fn record_load(&self) {
+        let count = self.table.omitted_keys.last().map_or(0, |keys| keys.first_account);
+        self.store.directory.account_keys.set_loaded_count(count);
+    }
+
     /// The number of chunks.
     pub fn get_chunk_count(&self) -> usize {
         self.table.chunk_offsets.len()

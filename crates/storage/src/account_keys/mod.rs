@@ -3,7 +3,8 @@
 //!
 //! A key has three sources: the finalized state in memory, and two equal tables on disk. Any one of
 //! them suffices, and the state repairs the tables. A process writes an index only after it has
-//! compared that entry of both tables with its state, and has fsynced them.
+//! compared that entry of both tables with its state and has fsynced them, or has loaded it with a
+//! snapshot, whose writer did.
 
 pub(crate) mod table;
 
@@ -23,6 +24,9 @@ use table::{KeyTable, TABLE_PATHS};
 
 /// The keys of one write and fsync of a table: 2.3 MB.
 const SLICE_KEY_COUNT: u32 = 1 << 16;
+
+/// The slices of a loaded snapshot's keys that one update compares: 75 MB of each table.
+const LOADED_SLICES_PER_UPDATE: usize = 32;
 
 /// 128 MiB. Each further key costs a system call.
 const MAX_LOADED_KEY_COUNT: u32 = 1 << 22;
@@ -61,10 +65,20 @@ impl AccountSource for LoadedKeys {
 #[derive(Default)]
 pub(crate) struct AccountKeys {
     source: RwLock<Option<Arc<dyn AccountSource>>>,
-    /// The leading entries that this process has made durable in both tables.
+    /// The leading entries that are durable in both tables.
     durable_count: AtomicU32,
-    /// The start of the slice that the next update compares again. Updates hold this lock.
-    scrub_start: Mutex<u32>,
+    /// Updates hold this lock.
+    scrub: Mutex<ScrubProgress>,
+}
+
+#[derive(Default)]
+struct ScrubProgress {
+    /// The start of the slice that the next update compares again.
+    start: u32,
+    /// The leading keys that a snapshot has loaded from the tables, until the next update.
+    loaded_count: u32,
+    /// Those of them that count as durable, and that this process has not compared.
+    uncompared: Range<u32>,
 }
 
 impl AccountKeys {
@@ -74,6 +88,10 @@ impl AccountKeys {
 
     pub(crate) fn get_durable_count(&self) -> u32 {
         self.durable_count.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn set_loaded_count(&self, count: u32) {
+        self.scrub.lock().loaded_count = count;
     }
 
     /// The height of the state; `None` before [`DataDirectory::set_account_source`].
@@ -149,7 +167,7 @@ impl DataDirectory {
     }
 
     /// Makes the keys of all accounts of the source durable, so that new records can name them by
-    /// index, and repairs one slice of the older keys. A full disk only postpones that.
+    /// index, and repairs a bounded part of the older keys. A full disk only postpones that.
     pub fn update_account_keys(&self) -> Result<()> {
         let Some(source) = self.account_keys.get_source() else { return Ok(()) };
         match self.update_tables(&*source) {
@@ -162,13 +180,19 @@ impl DataDirectory {
     }
 
     fn update_tables(&self, source: &dyn AccountSource) -> Result<()> {
-        let AccountKeys { durable_count, scrub_start, .. } = &*self.account_keys;
-        let (mut scrub_start, account_count) = (scrub_start.lock(), source.get_extent().1);
-        let mut tables = Vec::new();
+        let AccountKeys { durable_count, scrub, .. } = &*self.account_keys;
+        let (mut scrub, account_count) = (scrub.lock(), source.get_extent().1);
+        let (mut tables, mut loaded_count) = (Vec::new(), std::mem::take(&mut scrub.loaded_count));
         for path in TABLE_PATHS {
             let table = KeyTable::open_for_update(&*self.disk, path)?;
-            durable_count.fetch_min(table.count_entries()?, Ordering::SeqCst);
+            let entry_count = table.count_entries()?;
+            durable_count.fetch_min(entry_count, Ordering::SeqCst);
+            // The fsync of the last slice may have failed in an earlier process.
+            loaded_count = loaded_count.min(entry_count.saturating_sub(SLICE_KEY_COUNT));
             tables.push(table);
+        }
+        if loaded_count > durable_count.fetch_max(loaded_count, Ordering::SeqCst) {
+            scrub.uncompared = 0..loaded_count;
         }
         let save_slice = |indexes: Range<u32>, is_new| {
             let keys = source.find_keys(&Vec::from_iter(indexes.clone()));
@@ -184,9 +208,15 @@ impl DataDirectory {
             durable_count.store(indexes.end, Ordering::SeqCst);
         }
         tables.iter().try_for_each(|table| table.remove_torn_tail(account_count))?;
+        let Range { start, end } = scrub.uncompared;
+        for start in (start..end).step_by(SLICE_KEY_COUNT as usize).take(LOADED_SLICES_PER_UPDATE) {
+            let indexes = select_slice(start, end);
+            save_slice(indexes.clone(), false)?;
+            scrub.uncompared.start = indexes.end;
+        }
         let indexes =
-            select_slice(if *scrub_start < old_count { *scrub_start } else { 0 }, old_count);
-        *scrub_start = indexes.end;
+            select_slice(if scrub.start < old_count { scrub.start } else { 0 }, old_count);
+        scrub.start = indexes.end;
         save_slice(indexes, false)
     }
 

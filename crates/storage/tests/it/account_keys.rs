@@ -302,6 +302,40 @@ fn a_running_node_restores_tables_that_are_damaged_under_it() {
 }
 
 #[test]
+fn the_keys_of_a_loaded_snapshot_are_used_at_once_and_compared_in_steps() {
+    const COUNT: u32 = 40 << 16;
+    let disk = MemoryDisk::default();
+    let start_process =
+        || open_with_source(&disk, TestAccounts { count: COUNT, ..TestAccounts::default() });
+    let write_snapshot = |directory: &DataDirectory, height| {
+        directory.update_account_keys().unwrap();
+        let mut writer = SnapshotStore::open(directory).unwrap().create_snapshot(height).unwrap();
+        writer.append_accounts(COUNT - 1_000, &encode_accounts(COUNT - 1_000..COUNT)).unwrap();
+        writer.commit(&[]).unwrap();
+    };
+    write_snapshot(&start_process(), Height(1));
+    let indexes = [31 << 16, 33 << 16];
+    let list_repaired = || {
+        indexes.map(|index| {
+            let [first, second] = TABLE_PATHS.map(|path| {
+                let file = disk.open_file(path, OpenMode::Read).unwrap();
+                file.read_at(u64::from(index) * ENTRY_BYTES, ENTRY_BYTES as usize).unwrap()
+            });
+            first == second
+        })
+    };
+    corrupt_entries(&disk, TABLE_PATHS[1], indexes.into_iter());
+
+    let directory = start_process();
+    SnapshotStore::open(&directory).unwrap().open_snapshot(Height(1)).unwrap().record_load();
+    write_snapshot(&directory, Height(2));
+    assert!(get_length(&disk, "snapshots/000000000002.snapshot") < 9 * 1_000);
+    assert_eq!(list_repaired(), [true, false]);
+    directory.update_account_keys().unwrap();
+    assert_eq!(list_repaired(), [true, true]);
+}
+
+#[test]
 fn an_older_state_keeps_the_later_keys_of_the_tables() {
     let populated = PopulatedDisk::new();
     corrupt_entries(&populated.disk, TABLE_PATHS[0], [10].into_iter());
