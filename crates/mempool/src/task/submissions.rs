@@ -119,8 +119,8 @@ impl Request {
         // Each stage is its own loop, so that its cache misses overlap.
         for submission in &mut self.submissions {
             submission.balance = state.get_sender_balance(&submission.prepared);
-            submission.new_items = list_new_items(&state, submission.get_entries());
         }
+        state.prefetch_ids(self.submissions.iter().map(|submission| &submission.prepared.id));
         let unfinalized = shared.state.get_unfinalized_blocks();
         let check = DeclineCheck {
             state: &state,
@@ -130,6 +130,7 @@ impl Request {
             next_parameters: parameters.next.as_ref(),
         };
         for submission in &mut self.submissions {
+            submission.new_items = list_new_items(&state, submission.get_entries());
             let Payment { sender, amount, .. } = &submission.prepared.payment;
             submission.is_included = state.is_included(&submission.prepared.id);
             submission.max_balance = match submission.balance {
