@@ -3,9 +3,13 @@
 
 use std::cmp::Reverse;
 
+use rayon::prelude::*;
 use slotfin_types::{AccountKey, Hash, Height, NodeIndex, Outcome, PaymentId, UnixMs};
 
-use super::{Check, Violation, ViolationKind, ViolationList, replay::Replay};
+use super::{
+    Check, Violation, ViolationKind, ViolationList,
+    replay::{MIN_PAYMENTS_PER_TASK, Replay},
+};
 use crate::history::{
     BalanceSample, BlockSample, ChainPayment, ChainTransaction, PaymentAnswer, PaymentKind,
     PaymentState, Submission, SubmissionOutcome, SupplySample,
@@ -59,7 +63,7 @@ impl<'a> PaymentChecker<'a> {
         chain_id: Hash,
         mut submissions: Vec<Submission>,
         mut balances: Vec<BalanceSample>,
-        get_opening_balance: &'a dyn Fn(&AccountKey) -> u64,
+        get_opening_balance: &'a (dyn Fn(&AccountKey) -> u64 + Sync),
     ) -> Self {
         submissions.sort_unstable_by(|left, right| {
             let get_rank = |item: &Submission| (Reverse(item.outcome), item.answer_delay_ms);
@@ -131,10 +135,14 @@ impl<'a> PaymentChecker<'a> {
         }
         self.chain.push(*block);
         self.replay.prune_ids(block.slot);
-        for payment in payments {
+        self.replay.load_balances(payments);
+        let result_indexes: Vec<_> = (payments.par_iter().with_min_len(MIN_PAYMENTS_PER_TASK))
+            .map(|payment| self.find_result(&payment.id))
+            .collect();
+        for (payment, index) in payments.iter().zip(result_indexes) {
             let execution = self.replay.apply_payment(block.slot, payment);
             if let Err(reason) =
-                execution.and(self.record_inclusion(&payment.id, payment.is_paid, height))
+                execution.and(self.record_inclusion(index, payment.is_paid, height))
             {
                 self.violations.push(format!("payment {} at height {height} {reason}", payment.id));
             }
@@ -142,9 +150,11 @@ impl<'a> PaymentChecker<'a> {
         for included in transactions {
             let id = included.transaction.compute_id(&self.replay.chain_id);
             let execution = self.replay.apply_transaction(block.slot, id, included);
-            if let Err(reason) =
-                execution.and(self.record_inclusion(&id, included.outcome == Outcome::Paid, height))
-            {
+            if let Err(reason) = execution.and(self.record_inclusion(
+                self.find_result(&id),
+                included.outcome == Outcome::Paid,
+                height,
+            )) {
                 self.violations.push(format!("transaction {id} at height {height} {reason}"));
             }
         }
@@ -162,11 +172,11 @@ impl<'a> PaymentChecker<'a> {
 
     fn record_inclusion(
         &mut self,
-        id: &PaymentId,
+        result_index: Option<usize>,
         is_paid: bool,
         height: Height,
     ) -> Result<(), String> {
-        let Some(index) = self.find_result(id) else { return Ok(()) };
+        let Some(index) = result_index else { return Ok(()) };
         let result = &mut self.results[index];
         result.height = height;
         result.state = if is_paid { PaymentState::Finalized } else { PaymentState::Declined };

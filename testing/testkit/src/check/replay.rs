@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use rayon::prelude::*;
 use slotfin_types::{AccountKey, Hash, Outcome, Payment, PaymentId, Slot};
 
 use super::transactions::Records;
@@ -10,10 +11,13 @@ use crate::history::{ChainPayment, ChainTransaction};
 /// The public interface's limit, stated again so that a change of the node's constant is detected.
 const MAX_EXPIRY_SLOTS: u64 = 150;
 
+/// A smaller block is not worth several threads.
+pub(super) const MIN_PAYMENTS_PER_TASK: usize = 4_096;
+
 pub(super) struct Replay<'a> {
     pub(super) chain_id: Hash,
     pub(super) records: Records,
-    get_opening_balance: &'a dyn Fn(&AccountKey) -> u64,
+    get_opening_balance: &'a (dyn Fn(&AccountKey) -> u64 + Sync),
     /// Signed and wide, so that an invalid chain cannot overflow it.
     balances: HashMap<AccountKey, i128>,
     /// The included ids that have not expired, by expiry slot.
@@ -21,7 +25,10 @@ pub(super) struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub(super) fn new(chain_id: Hash, get_opening_balance: &'a dyn Fn(&AccountKey) -> u64) -> Self {
+    pub(super) fn new(
+        chain_id: Hash,
+        get_opening_balance: &'a (dyn Fn(&AccountKey) -> u64 + Sync),
+    ) -> Self {
         Self {
             chain_id,
             records: Records::default(),
@@ -33,6 +40,17 @@ impl<'a> Replay<'a> {
 
     pub(super) fn get_balance(&mut self, account: AccountKey) -> &mut i128 {
         self.balances.entry(account).or_insert_with(|| (self.get_opening_balance)(&account).into())
+    }
+
+    /// Looks up the opening balances that `payments` are the first to use, on all threads.
+    pub(super) fn load_balances(&mut self, payments: &[ChainPayment]) {
+        let Self { balances, get_opening_balance, .. } = self;
+        let opened: Vec<_> = (payments.par_iter().with_min_len(MIN_PAYMENTS_PER_TASK))
+            .flat_map_iter(|payment| [payment.sender, payment.recipient])
+            .filter(|account| !balances.contains_key(account))
+            .map(|account| (account, i128::from(get_opening_balance(&account))))
+            .collect();
+        balances.extend(opened);
     }
 
     /// Forgets the ids that no block of `slot` or later may hold.
