@@ -18,10 +18,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use harness::{TestNode, bind_listener, get_identity, make_packet, make_spec};
+use harness::{TestNode, bind_listener, get_identity, make_packet};
 use rayon::prelude::*;
 use slotfin_network::{ControlEvent, LinkFault, NetworkFaults};
-use slotfin_types::{Height, NodeIndex, Outgoing, PROOF_BYTES, Packet, PeerSet, Slot, Topic};
+use slotfin_types::{
+    ChainSpec, Genesis, Height, NodeIndex, Outgoing, PROOF_BYTES, Packet, PeerSet, Slot, Topic,
+};
 use usage::{read_cpu_seconds, read_resident_kib};
 
 /// The allocator of the node.
@@ -40,6 +42,12 @@ const PROBES_PER_MS: u128 = 1;
 const BATCHES_PER_MS: u128 = 2;
 const BATCH_BYTES: usize = 500;
 const PHASE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The harness gives each process its own chain id, but these processes share one.
+fn make_spec(node_count: usize) -> ChainSpec {
+    let genesis = harness::make_spec(node_count).genesis;
+    ChainSpec::new(Genesis { accounts_hash: Default::default(), ..genesis }).unwrap()
+}
 
 fn list_peers() -> impl Iterator<Item = usize> + Clone {
     (0..NODE_COUNT).filter(|node| *node != MEASURED_NODE)
