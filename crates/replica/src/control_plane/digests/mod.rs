@@ -209,6 +209,9 @@ impl Digests {
         let result = sections.into_iter().try_for_each(|section| {
             exchange.statements.add_section(context.spec(), &*keys, section, &mut added)
         });
+        if let Some(repair) = exchange.repair.as_mut().filter(|_| !added.is_empty()) {
+            repair.record_arrival(context.now());
+        }
         if result.is_err() {
             self.blocked_peers.insert(peer, context.slot() + BLOCKED_SLOTS);
         }
@@ -327,6 +330,8 @@ impl Digests {
                 let pull = DigestPull { round, min_version: version.0, signers };
                 Some((recipients.collect(), ControlMessage::DigestPull(pull)))
             }
+            // The vote needs no further statement, and probes bring the locks and the liveness of the other hosts.
+            RepairStep::RequestDirectly if exchange.has_voted => None,
             RepairStep::RequestDirectly => {
                 exchange.requested_peers.insert_all(&signers);
                 Some((signers.iter().map(to_node).collect(), ControlMessage::DirectRequest(round)))
