@@ -11,8 +11,6 @@ use crate::ReplicaOutput;
 
 /// A requested scan waits 1 ms for this many nodes, so that a burst of changes shares one.
 const NODES_PER_SCAN_DELAY_MS: u64 = 32;
-/// The time of an exchange among 131 hosts.
-const MAX_DIRECT_EXCHANGE_MS: u64 = 32;
 
 pub(crate) struct Context {
     spec: Arc<ChainSpec>,
@@ -68,7 +66,7 @@ impl Context {
 
     /// Whether an exchange among all hosts takes longer than a second hop through collectors.
     pub fn is_network_large(&self) -> bool {
-        self.timing().exchange_ms(self.membership().count_hosts()) > MAX_DIRECT_EXCHANGE_MS
+        self.timing().is_network_large(self.membership().count_hosts())
     }
 
     pub fn node(&self) -> NodeIndex {

@@ -9,6 +9,7 @@ mod faulty_provers;
 mod healthy;
 mod known_attacks;
 mod known_issues;
+mod large_networks;
 mod partials;
 mod plan_tasks;
 mod planner;

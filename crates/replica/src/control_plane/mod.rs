@@ -8,7 +8,7 @@ pub(crate) mod proposal_routes;
 
 use std::sync::Arc;
 
-use slotfin_consensus::{PreVoteList, Report};
+use slotfin_consensus::{PreVoteList, Report, rank_proposers};
 use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Round, SignedProposal, Slot, Topic};
 use ssz::{Decode as _, DecodeError};
 
@@ -23,6 +23,9 @@ use crate::{
 
 /// The number of peers, next in index order, that a node tells of a new finalized round.
 const FINALITY_RECIPIENT_COUNT: usize = 24;
+/// A new job time goes to this many proposers of each of this many slots. Later ones have probed by then.
+const JOB_TIME_PROPOSER_COUNT: usize = 6;
+const JOB_TIME_SLOTS: u64 = 3;
 /// For how many slots after a late one the messages of a round are redundant.
 const REDUNDANCY_SLOTS: u64 = 8;
 /// In a larger network, the CPU time of the copies would delay the round.
@@ -33,6 +36,18 @@ const MAX_REDUNDANCY_NODE_COUNT: usize = 128;
 pub(crate) enum Urgency {
     Routine,
     Awaited,
+}
+
+/// The live peers that will build the next rosters, unless they fail.
+fn list_next_proposers(context: &Context, detector: &FailureDetector) -> Vec<NodeIndex> {
+    let is_live = |node: &NodeIndex| detector.live_nodes().contains(node.to_usize());
+    (1..=JOB_TIME_SLOTS)
+        .flat_map(|offset| {
+            let ranking = rank_proposers(context.spec(), context.slot() + offset);
+            ranking.into_iter().filter(is_live).take(JOB_TIME_PROPOSER_COUNT)
+        })
+        .filter(|node| *node != context.node())
+        .collect()
 }
 
 pub(crate) struct ControlPlane {
@@ -76,7 +91,8 @@ impl ControlPlane {
     }
 
     /// Announces `status` if it changed. A new finalized round alone goes to a few peers, which is
-    /// enough for a node that missed the proof to pull it.
+    /// enough for a node that missed the proof to pull it. In a large network, so does a new job time,
+    /// which only proposers use, and which changes when the node lacks CPU time.
     pub fn announce_status(
         &mut self,
         context: &mut Context,
@@ -98,7 +114,12 @@ impl ControlPlane {
             recipients =
                 self.publish_statement(context, detector, round, &list, status.get_report());
         }
-        if status != (Status { progress, ..previous }) {
+        let mut expected = Status { progress, ..previous };
+        if context.is_network_large() && status.job_time_percent != previous.job_time_percent {
+            expected.job_time_percent = status.job_time_percent;
+            recipients.extend(list_next_proposers(context, detector));
+        }
+        if status != expected {
             recipients = detector.iter_peer_indexes().collect();
         } else if progress.finalized_round != previous.progress.finalized_round {
             // Observers get no partials, so they are always told.
@@ -107,9 +128,9 @@ impl ControlPlane {
                 let distance = (peer.to_usize() + node_count - node % node_count) % node_count;
                 distance <= FINALITY_RECIPIENT_COUNT || peer.to_usize() >= node_count
             }));
-            recipients.sort_unstable();
-            recipients.dedup();
         }
+        recipients.sort_unstable();
+        recipients.dedup();
         self.send_message(context, recipients, &ControlMessage::Status(status), Urgency::Awaited);
     }
 

@@ -1,7 +1,7 @@
 //! Pre-votes and lock reports in a network that is large enough for digests.
 
 use rand::{SeedableRng as _, seq::IndexedRandom as _};
-use slotfin_consensus::{BootId, Generation, PreVoteList, Report};
+use slotfin_consensus::{BootId, Generation, PreVoteList, Report, rank_proposers};
 use slotfin_types::*;
 use ssz::Decode as _;
 
@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     ReplicaInput, ReplicaOutput,
-    message::{ControlMessage, Digest, DigestPull},
+    message::{ControlMessage, Digest, DigestPull, Status},
 };
 
 const NODE_COUNT: usize = 200;
@@ -195,6 +195,71 @@ fn a_node_without_a_quorum_pulls_from_its_row_and_then_asks_the_missing_hosts() 
     let asked_peers = requests.into_iter().flat_map(|(recipients, _)| recipients);
     let asked_peers = std::collections::BTreeSet::from_iter(asked_peers);
     assert!(asked_peers.len() == 16 && asked_peers.iter().all(|peer| row.contains(peer)));
+}
+
+fn select_direct_request(message: ControlMessage) -> Option<()> {
+    matches!(message, ControlMessage::DirectRequest(ROUND)).then_some(())
+}
+
+#[test]
+fn statements_that_arrive_one_by_one_take_few_digests() {
+    let mut harness = start_pre_vote(NODE_COUNT);
+    harness.outputs.clear();
+    let row = harness.list_hosts(true);
+    for peer in &row {
+        harness.run_until(harness.replica.context.now() + 60);
+        let digest = harness.create_digest(&[*peer], harness.get_report());
+        harness.pass_message(*peer, ControlMessage::Digest(digest));
+    }
+    let digests = harness.take_messages(list_signers);
+    assert!(digests.len() <= 10, "{digests:?}");
+    assert_eq!(digests.iter().map(|(_, signers)| signers.len()).sum::<usize>(), row.len() + 1);
+}
+
+#[test]
+fn an_arriving_statement_postpones_the_direct_requests() {
+    let mut harness = start_pre_vote(NODE_COUNT);
+    let (row, others) = (harness.list_hosts(true), harness.list_hosts(false));
+    for (signers, duration_ms, expected_count) in
+        [(&row[..], 200, 0), (&others[..1], 520, 0), (&others[..1], 20, 1)]
+    {
+        let digest = harness.create_digest(signers, harness.get_report());
+        harness.pass_message(row[0], ControlMessage::Digest(digest));
+        harness.run_until(harness.replica.context.now() + duration_ms);
+        assert_eq!(harness.take_messages(select_direct_request).len(), expected_count);
+    }
+}
+
+#[test]
+fn a_node_that_has_voted_sends_no_direct_request() {
+    let mut harness = start_pre_vote(NODE_COUNT);
+    let mut signers = [harness.list_hosts(true), harness.list_hosts(false)].concat();
+    signers.truncate(NODE_COUNT - 10);
+    signers.sort_unstable();
+    let digest = harness.create_digest(&signers, harness.get_report());
+    harness.pass_message(signers[0], ControlMessage::Digest(digest));
+    assert_eq!(harness.list_signed_votes(), [(0, 4)]);
+    harness.run_until(harness.replica.context.now() + 1_150);
+    assert_eq!(harness.take_messages(select_direct_request), []);
+}
+
+#[test]
+fn a_new_job_time_goes_to_all_peers_of_131_hosts_and_otherwise_to_the_next_proposers() {
+    for (node_count, expected_counts) in [(131, 130..=130), (NODE_COUNT, 6..=18)] {
+        let mut harness = start_pre_vote(node_count);
+        harness.outputs.clear();
+        let replica = &mut harness.replica;
+        let status = Status { job_time_percent: 200, ..replica.control_plane.announced_status() };
+        replica.control_plane.announce_status(&mut replica.context, &replica.detector, status);
+        let Some(ReplicaOutput::Send(Outgoing { recipients, .. })) = replica.poll_output() else {
+            panic!("expected a status");
+        };
+        assert!(expected_counts.contains(&recipients.len()), "{recipients:?}");
+        for slot in [SLOT + 1, SLOT + 3] {
+            let proposer = rank_proposers(replica.context.spec(), slot)[0];
+            assert!(recipients.contains(&proposer) || proposer == replica.context.node());
+        }
+    }
 }
 
 #[test]

@@ -62,11 +62,12 @@ fn evidence_goes_to_a_logarithmic_number_of_peers() {
 }
 
 #[test]
-fn a_new_lock_goes_to_the_row_a_new_finalized_round_to_a_few_peers_and_a_new_speed_to_all() {
-    let cases: [(fn(&mut Status), _); 3] = [
+fn a_new_lock_goes_to_the_row_a_new_finalized_round_or_speed_to_a_few_peers_and_readiness_to_all() {
+    let cases: [(fn(&mut Status), _); 4] = [
         (|status| status.progress.lock_round.0 += 2, [0, 34]),
         (|status| status.progress.finalized_round.0 += 2, [24, 0]),
-        (|status| status.job_time_percent += 50, [NODE_COUNT - 1, 0]),
+        (|status| status.job_time_percent += 50, [18, 0]),
+        (|status| status.first_duty_slot.0 ^= 1, [NODE_COUNT - 1, 0]),
     ];
     for (change_status, expected_counts) in cases {
         let mut harness = create_harness(200);
