@@ -40,6 +40,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--wallets", type=int, default=2_000_000, help="number of funded wallets")
     parser.add_argument("--tps", type=int, default=3000, help="payments a second; bursts triple it")
     parser.add_argument("--misbehavior", choices=FLOOD_MISBEHAVIORS, help="of each Byzantine node")
+    parser.add_argument("--transactions", action="store_true", help="also send transactions")
+    parser.add_argument("--followers", action="store_true", help="also run three followers")
+    parser.add_argument("--discovery", action="store_true", help="configure only some peers")
+    parser.add_argument(
+        "--previous-binary",
+        type=Path,
+        metavar="FILE",
+        help="start with this binary at protocol version 5, upgrade each node, and activate 6",
+    )
     parser.add_argument("--out", type=Path, default=Path("out/blackbox"), help="output directory")
     parser.add_argument("--recheck", type=Path, metavar="FILE", help="only check a history.msgpack")
     parser.add_argument("--hosts", nargs="+", default=[], help="machines that run the nodes")
@@ -48,6 +57,11 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.hosts and None in (arguments.client, arguments.seed):
         parser.error("--hosts requires --client and --seed")
+    local_options = (arguments.followers, arguments.discovery, arguments.previous_binary)
+    if arguments.hosts and (arguments.transactions or any(local_options)):
+        parser.error("--hosts excludes --transactions, --followers, --discovery, --previous-binary")
+    if arguments.previous_binary and not arguments.previous_binary.is_file():
+        parser.error(f"--previous-binary is {arguments.previous_binary}, which is not a file")
     if arguments.host_index not in (None, *range(len(arguments.hosts))):
         parser.error(f"--host-index is {arguments.host_index}, which is no index into --hosts")
     for name, minimum in MINIMUM_VALUES.items():
@@ -106,6 +120,10 @@ def main() -> int:
         tuple(arguments.hosts),
         arguments.client,
         arguments.misbehavior,
+        arguments.previous_binary and arguments.previous_binary.resolve(),
+        arguments.transactions,
+        arguments.followers,
+        arguments.discovery,
     )
     first_seed = secrets.randbelow(10**9) if arguments.seed is None else arguments.seed
     seeds = range(first_seed, first_seed + arguments.runs)

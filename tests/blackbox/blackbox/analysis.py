@@ -1,48 +1,19 @@
 """Indexes over a history that several checks share, and the replay of its finalized chain."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import accumulate
-from operator import itemgetter
 
 from .clocks import ClockOffsets
 from .history import History
-from .payments import MAX_EXPIRY_DISTANCE_SLOTS, OPENING_BALANCE, derive_wallet, sign_payment
-from .records import FLOOD_MISBEHAVIORS, Block, BlockPayment, Fault, Payment, Sample
+from .ledger import Ledger, get_reported_outcome
+from .payments import MAX_EXPIRY_DISTANCE_SLOTS, derive_wallet, sign_payment
+from .records import FLOOD_MISBEHAVIORS, Block, BlockPayment, Fault, Payment, Sample, ValidatorSet
 from .timeline import Interval, build_segments, find_flagged_intervals
-from .workload import NEW_ACCOUNT_PREFIX
+from .transactions import list_entries
 
 FLOOD_WALLET = derive_wallet(0)
-
-
-class Replay:
-    """Executes the chain in order, and keeps each account's balance at each height."""
-
-    def __init__(self, chain: dict[int, Block]) -> None:
-        self.balance_changes: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
-        self.wrong_outcomes: list[tuple[int, BlockPayment]] = []
-        for height, block in sorted(chain.items()):
-            for entry in block.payments:
-                amount = int(entry.amount)
-                is_funded = self.get_balance(entry.sender, height) >= amount
-                if entry.status != ("finalized" if is_funded else "declined"):
-                    self.wrong_outcomes.append((height, entry))
-                if is_funded:
-                    self._add_amount(entry.sender, height, -amount)
-                    self._add_amount(entry.recipient, height, amount)
-
-    def get_balance(self, account: str, height: int) -> int:
-        changes = self.balance_changes.get(account, [])
-        if index := bisect_right(changes, height, key=itemgetter(0)):
-            return changes[index - 1][1]
-        return 0 if account.startswith(NEW_ACCOUNT_PREFIX) else OPENING_BALANCE
-
-    def _add_amount(self, account: str, height: int, amount: int) -> None:
-        balance = self.get_balance(account, height) + amount
-        changes = self.balance_changes[account]
-        if changes and changes[-1][0] == height:
-            changes.pop()
-        changes.append((height, balance))
 
 
 class Analysis:
@@ -60,8 +31,23 @@ class Analysis:
             entry.id: (block, entry) for block in self.chain.values() for entry in block.payments
         }
         self.clock_offsets = ClockOffsets(history.clock_readings)
-        self.replay = Replay(self.chain)
-        self.samples: list[list[Sample]] = [[] for _ in self.nodes]
+        self.terminal_heights = sorted(history.index_terminal_headers())
+        self.transactions = {
+            item.id: item.transaction for item in history.submissions if item.transaction
+        }
+        self.entries_by_transaction = {
+            key: list_entries(key, item) for key, item in self.transactions.items()
+        }
+        self.entries = {
+            key: entry
+            for items in self.entries_by_transaction.values()
+            for key, entry in items.items()
+        }
+        self.transaction_ids = self._index_transactions()
+        """The transactions of each height, in the order of execution."""
+        self.ledger = Ledger(self.run.wallet_count)
+        self.wrong_outcomes = list(self._replay_chain())
+        self.samples: list[list[Sample]] = [[] for _ in self.run.list_servers()]
         for sample in history.samples:
             self.samples[sample.node].append(sample)
         end_ms = max((sample.answered_ms for sample in history.samples), default=self.run.end_ms)
@@ -70,7 +56,80 @@ class Analysis:
             find_flagged_intervals(history.faults, node, self.samples[node]) for node in self.nodes
         ]
         self.segments = build_segments(self.run, history.faults, span, flagged_intervals)
-        self._height_reports = [self._index_height_reports(node) for node in self.nodes]
+        self._height_reports = list(map(self._index_height_reports, self.run.list_servers()))
+
+    def _index_transactions(self) -> dict[int, list[str]]:
+        """Add each transaction to `inclusions`. A receipt locates one that has no listed row."""
+        unlisted_ids: defaultdict[int, dict[int, str]] = defaultdict(dict)
+        listed_ids: defaultdict[int, dict[str, None]] = defaultdict(dict)
+        for height, block in self.chain.items():
+            for row in block.payments:
+                if row.transaction_id and row.transaction_id in self.transactions:
+                    listed_ids[height][row.transaction_id] = None
+                    outcome = (row.status, row.decline_code, row.operation_index)
+                    self._include_header(block, row.transaction_id, *outcome)
+        for receipt in self.history.receipts:
+            height = receipt.headers[0].height if receipt.headers else -1
+            is_unlisted = receipt.id in self.transactions and receipt.id not in self.inclusions
+            if is_unlisted and height in self.chain:
+                unlisted_ids[height][receipt.payment_index] = receipt.id
+                code = None if receipt.outcome == "paid" else receipt.outcome
+                outcome = ("declined" if code else "finalized", code, receipt.operation_index)
+                self._include_header(self.chain[height], receipt.id, *outcome)
+        transaction_ids: dict[int, list[str]] = {}
+        for height, block in self.chain.items():
+            ids = transaction_ids[height] = []
+            index = sum(entry.transaction_id is None for entry in block.payments)
+            remaining_ids = iter(listed_ids[height])
+            while next_id := unlisted_ids[height].get(index) or next(remaining_ids, None):
+                ids.append(next_id)
+                index += len(self.entries_by_transaction[next_id])
+        return transaction_ids
+
+    def _include_header(
+        self,
+        block: Block,
+        transaction_id: str,
+        status: str,
+        decline_code: str | None,
+        operation_index: int | None,
+    ) -> None:
+        header = self.entries[transaction_id]
+        body = (header.sender, header.recipient, "0", header.expiry_slot, header.reference)
+        entry = BlockPayment(transaction_id, *body, status, decline_code, operation_index)
+        self.inclusions.setdefault(transaction_id, (block, entry))
+
+    def _replay_chain(self) -> Iterator[str]:
+        """Execute the chain on `ledger`, and describe each outcome that differs."""
+        for height, block in sorted(self.chain.items()):
+            results = [
+                (entry, self.ledger.execute_payment(entry, height))
+                for entry in block.payments
+                if entry.transaction_id is None
+            ]
+            roles = self.get_set(height)
+            for key in self.transaction_ids[height]:
+                outcome = self.ledger.execute_transaction(
+                    key, self.transactions[key], height, roles
+                )
+                results.append((self.inclusions[key][1], outcome))
+            for entry, outcome in results:
+                if get_reported_outcome(entry) != outcome:
+                    yield f"height {height} holds {entry}, but the replay gives {outcome}"
+
+    def list_block_entries(self, height: int) -> list[tuple[str, BlockPayment]]:
+        """Return the id of each payment and entry in order, with the item that has its outcome."""
+        payments = self.chain[height].payments
+        return [(entry.id, entry) for entry in payments if entry.transaction_id is None] + [
+            (entry_id, self.inclusions[transaction_id][1])
+            for transaction_id in self.transaction_ids[height]
+            for entry_id in self.entries_by_transaction[transaction_id]
+        ]
+
+    def get_set(self, height: int) -> ValidatorSet:
+        """Return the set of the epoch to which the block at `height` belongs."""
+        sets = self.run.validator_sets
+        return sets[min(bisect_left(self.terminal_heights, height), len(sets) - 1)]
 
     def _index_height_reports(self, node: int) -> tuple[list[int], list[int]]:
         reports = [
@@ -94,8 +153,8 @@ class Analysis:
         """
         if submission := self.submissions.get(payment_id):
             return submission.payment
-        if payment_id not in self.inclusions:
-            return None
+        if payment_id in self.entries or payment_id not in self.inclusions:
+            return self.entries.get(payment_id)
         run, entry = self.run, self.inclusions[payment_id][1]
         slot = entry.expiry_slot - MAX_EXPIRY_DISTANCE_SLOTS
         if not any(
@@ -120,15 +179,15 @@ class Analysis:
 
     def get_block_limit(self, height: int) -> int:
         """Return the number of payments that fit `height`. A change takes the space of one."""
-        terminal_heights, sets = self.history.index_terminal_headers(), self.run.validator_sets
-        epoch = sum(terminal_height < height for terminal_height in terminal_heights)
-        return sets[min(epoch, len(sets) - 1)].max_block_payments - (height in terminal_heights)
+        return self.get_set(height).max_block_payments - (height in self.terminal_heights)
 
     def find_faults(self, node: int, kinds: frozenset[str], span: Interval) -> list[Fault]:
         """Return the faults of `kinds` that target `node` and overlap `span`."""
         return [
             fault
-            for fault in self.history.faults
+            for fault in (
+                self.history.faults if node in self.nodes else self.history.follower_faults
+            )
             if fault.kind in kinds
             and node in fault.nodes
             and fault.start_ms <= span.end_ms

@@ -15,8 +15,8 @@ from .cluster import Cluster, sleep_until
 from .devnet import generate_node_keys
 from .load import MAX_BATCH_SIZE, SUBMIT_TIMEOUT_S, submit_batch
 from .processes import CommandError, has_signal_handler, run_command
-from .records import SLOT_MS, Run, ValidatorSet, get_time_ms
-from .workload import BURST_FACTOR, Workload
+from .records import SLOT_MS, TRANSACTION_VERSION, Run, ValidatorSet, get_time_ms
+from .workload import BURST_FACTOR, COMPLIANCE_INDEX, ISSUER_INDEX, Workload, derive_reserved_wallet
 
 CHANGE_TIMEOUT_S = 150
 TWO_CHANGES_DURATION_MS = 120_000
@@ -34,6 +34,8 @@ class PlannedChange:
     """The next epoch's stake of each node; 0 for one that is no member."""
     max_block_payments: int
     rotated_node: int | None
+    is_activation: bool = False
+    """It raises the protocol version, and changes nothing else."""
 
 
 def draw_block_limit(run: Run, random: Random) -> int:
@@ -45,7 +47,10 @@ def draw_block_limit(run: Run, random: Random) -> int:
 
 
 def draw_changes(run: Run) -> list[PlannedChange]:
-    """Each moves stake. The first adds the last node and rotates keys; the last removes a node."""
+    """Each moves stake. The first adds the last node and rotates keys; the last removes a node.
+
+    On an earlier protocol version, an activation precedes them.
+    """
     random = Random(f"changes/{run.seed}")
     duration_ms = run.end_ms - run.start_ms
     change_count = 2 if duration_ms >= TWO_CHANGES_DURATION_MS else 1
@@ -65,13 +70,29 @@ def draw_changes(run: Run) -> list[PlannedChange]:
         changes.append(
             PlannedChange(run.start_ms + offset_ms, list(stakes), block_limit, rotated_node)
         )
+    if (genesis_set := run.validator_sets[0]).protocol_version < TRANSACTION_VERSION:
+        start_ms = run.start_ms + int(duration_ms * random.uniform(0.02, 0.08))
+        fields = (genesis_set.node_stakes, genesis_set.max_block_payments)
+        changes.insert(0, PlannedChange(start_ms, *fields, None, is_activation=True))
     return changes
+
+
+def draw_seed_peers(run: Run) -> set[int]:
+    """Return genesis nodes with over a third of each epoch's stake, so each quorum has one."""
+    genesis_set, seeds = run.validator_sets[0], set[int]()
+    epoch_stakes = [genesis_set.node_stakes, *(item.node_stakes for item in draw_changes(run))]
+    candidates = genesis_set.list_members()
+    Random(f"seed_peers/{run.seed}").shuffle(candidates)
+    while any(3 * sum(stakes[node] for node in seeds) <= sum(stakes) for stakes in epoch_stakes):
+        seeds.add(candidates.pop())
+    return seeds
 
 
 def generate_change_keys(binary: Path, directory: Path, run: Run) -> None:
     """Write the joiner's keys, and the rotated ones under the first index that no node has."""
     validator_nodes = run.validator_sets[0].validator_nodes
-    joiner, rotated_node = len(run.api_ports) - 1, draw_changes(run)[0].rotated_node
+    joiner = len(run.api_ports) - 1
+    rotated_node = next(item.rotated_node for item in draw_changes(run) if not item.is_activation)
     assert rotated_node is not None
     for index, node, validator_count in (
         (joiner, joiner, len(validator_nodes) // joiner),
@@ -139,6 +160,7 @@ class Operators:
             accepted_files = await self._collect_acceptances(change, change_file, required_nodes)
             next_set = derive_next_set(current, change_file, change.node_stakes)
             next_set.max_block_payments = change.max_block_payments
+            next_set.issuer, next_set.compliance = self._get_roles(change)
             self.run.validator_sets.append(next_set)
             payroll_task = asyncio.create_task(self._send_payroll(current, next_set))
             while not await self._has_finalized_epoch(epoch):
@@ -157,6 +179,8 @@ class Operators:
         joiners = {node for node in self.cluster.absences if change.node_stakes[node]}
         for node in joiners:
             self.cluster.add_node(node)
+            if self.run.has_discovery:
+                continue
             member = json.loads(self._get_public_file(node).read_bytes())
             entry = f'address = "{member["address"]}"\nidentity = "{member["identity"]}"\n'
             for peer in self.cluster.nodes:
@@ -218,8 +242,20 @@ class Operators:
     def _get_public_file(self, index: int) -> Path:
         return self.directory / "keys" / f"node-{index}.public.json"
 
+    def _get_roles(self, change: PlannedChange) -> tuple[str | None, str | None]:
+        """Return the issuer and the compliance account after `change`."""
+        if change.is_activation or not self.run.has_transactions:
+            return None, None
+        issuer = derive_reserved_wallet(self.run, ISSUER_INDEX)
+        return issuer.account, derive_reserved_wallet(self.run, COMPLIANCE_INDEX).account
+
     def _list_proposal_flags(self, current: ValidatorSet, change: PlannedChange) -> list[str]:
+        if change.is_activation:
+            return [f"--set=protocol_version={TRANSACTION_VERSION}"]
         flags = [f"--set=max_block_payments={change.max_block_payments}"]
+        issuer, compliance = self._get_roles(change)
+        if issuer != current.issuer:
+            flags += [f"--issuer={issuer}", f"--compliance={compliance}"]
         for node, stake in enumerate(change.node_stakes):
             if stake == current.node_stakes[node]:
                 continue

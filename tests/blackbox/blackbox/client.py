@@ -12,6 +12,8 @@ PATH_TEMPLATES: dict[Route, str] = {
     "account": "/v1/accounts/{}",
     "block": "/v1/blocks/{}?payments=false",
     "receipt": "/v1/payments/{}/receipt",
+    "lane": "/v1/accounts/{}",
+    "supply": "/v1/supply",
 }
 
 

@@ -15,7 +15,14 @@ import msgspec
 from msgspec.structs import replace
 
 from .history import History
-from .processes import CommandError, kill_process, read_peak_rss_bytes, run_command, start_process
+from .processes import (
+    CommandError,
+    has_signal_handler,
+    kill_process,
+    read_peak_rss_bytes,
+    run_command,
+    start_process,
+)
 from .records import (
     DISK_LOSS_KINDS,
     NEVER_MS,
@@ -27,6 +34,7 @@ from .records import (
 )
 
 UPLOAD_MBIT_S = 1000
+STOP_TIMEOUT_MS = 15_000
 
 
 class OldDisk(NamedTuple):
@@ -70,8 +78,20 @@ def is_link_blocked(fault: Fault, sender: int, receiver: int) -> bool:
 
 
 class Cluster:
-    def __init__(self, binary: Path, directory: Path, history: History, local_nodes: range) -> None:
+    def __init__(
+        self,
+        binary: Path,
+        directory: Path,
+        history: History,
+        local_nodes: range,
+        previous_binary: Path | None = None,
+    ) -> None:
         self.binary = binary
+        self.first_binary = previous_binary or binary
+        self.binaries = dict.fromkeys(
+            history.run.validator_sets[0].list_members(), self.first_binary
+        )
+        self.stopping_nodes: set[int] = set()
         self.directory = directory
         self.history = history
         self.nodes = range(len(history.run.api_ports))
@@ -89,8 +109,14 @@ class Cluster:
         for node in set(self.nodes) - set(history.run.validator_sets[0].list_members()):
             self.remove_node(node)
 
+    def get_binary(self, node: int) -> Path:
+        return self.binaries.get(node, self.binary)
+
     def list_present_nodes(self) -> list[int]:
         return [node for node in self.nodes if node not in self.absences]
+
+    def list_present_servers(self) -> list[int]:
+        return [*self.list_present_nodes(), *self.history.run.list_followers()]
 
     def remove_node(self, node: int) -> None:
         """Keep `node` stopped until `add_node`."""
@@ -111,6 +137,10 @@ class Cluster:
         for node in self.local_nodes:
             self._write_fault_file(node)
             kinds = {fault.kind for fault in self.active_faults if node in fault.nodes}
+            if node in self.stopping_nodes and not kinds & (
+                RESTART_KINDS - {"upgrade"} | {"pause"}
+            ):
+                continue
             if kinds & RESTART_KINDS:
                 self._kill_node(node)
             elif process := self.processes.get(node):
@@ -149,7 +179,9 @@ class Cluster:
         await sleep_until(planned.start_ms)
         start_ms = get_time_ms()
         self.active_faults.append(planned)
-        if planned.kind in RESTART_KINDS:
+        if planned.kind == "upgrade":
+            await self._upgrade_node(planned.nodes[0])
+        elif planned.kind in RESTART_KINDS:
             # Signal all targets before waiting for any, so that they die together.
             for node in self.processes.keys() & planned.nodes:
                 self._record_memory(node)
@@ -166,6 +198,24 @@ class Cluster:
         fault = replace(planned, start_ms=start_ms, end_ms=get_time_ms())
         await asyncio.gather(*preparations.values())
         return fault
+
+    async def _upgrade_node(self, node: int) -> None:
+        """Stop `node` with SIGTERM, unless another fault has stopped or paused it."""
+        self.binaries.pop(node)
+        process = self.processes.get(node)
+        if not process or not has_signal_handler(process, signal.SIGTERM):
+            return
+        self._record_memory(node)
+        self.stopping_nodes.add(node)
+        process.terminate()
+        self.apply_faults()
+        deadline_ms = get_time_ms() + STOP_TIMEOUT_MS
+        while process.poll() is None and get_time_ms() < deadline_ms:
+            await asyncio.sleep(0.02)
+        if process.poll() is None:
+            self.history.errors.append(f"node {node} ran {STOP_TIMEOUT_MS} ms after SIGTERM")
+        self._kill_node(node)
+        self.stopping_nodes.remove(node)
 
     async def _prepare_disk(self, node: int, fault: Fault) -> OldDisk | None:
         """Copy the node's data, or back it up and restore it into a staging directory."""
@@ -195,7 +245,7 @@ class Cluster:
         """Return the output, or None after recording the command's failure."""
         flags = (f"--config={self.directory}/node-{node}.toml", "--json")
         try:
-            return await run_command(self.binary, *arguments, *flags)
+            return await run_command(self.get_binary(node), *arguments, *flags)
         except CommandError as error:
             self.history.errors.append(f"node {node}: {error}")
             return None
@@ -230,8 +280,7 @@ class Cluster:
 
     def _record_memory(self, node: int) -> None:
         if process := self.processes.get(node):
-            peaks = self.history.peak_rss_bytes
-            peaks[node] = max(peaks.get(node, 0), read_peak_rss_bytes(process))
+            self.history.record_memory(node, read_peak_rss_bytes(process))
 
     def _check_detection(self, node: int) -> None:
         """Check the `data_loss` flag of the first completed start on a replaced disk."""
@@ -254,7 +303,11 @@ class Cluster:
         return self.directory / "data" / f"node-{node}"
 
     def _start_node(self, node: int) -> None:
-        command = [str(self.binary), "node", "--config", str(self.directory / f"node-{node}.toml")]
+        command = [
+            str(self.get_binary(node)),
+            "node",
+            f"--config={self.directory}/node-{node}.toml",
+        ]
         self.processes[node] = start_process(command, self._get_log_file(node))
 
     def _kill_node(self, node: int) -> None:
@@ -262,7 +315,8 @@ class Cluster:
         if process := self.processes.pop(node, None):
             kill_process(process)
             self._check_detection(node)
-            if process.returncode != -signal.SIGKILL:
+            has_stopped = node in self.stopping_nodes and process.returncode == 0
+            if process.returncode != -signal.SIGKILL and not has_stopped:
                 self.history.errors.append(f"node {node} exited with code {process.returncode}")
 
     def _write_fault_file(self, node: int) -> None:

@@ -8,7 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from .records import LOOPBACK_IP, MEMORY_BUDGET_MIB, Run, ValidatorSet
+from .records import LOOPBACK_IP, MEMORY_BUDGET_MIB, TRANSACTION_VERSION, Run, ValidatorSet
+
+FOLLOWER_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,15 @@ class Settings:
     client_address: str
     """The HOST:PORT at which `hosts` reach the client."""
     misbehavior: str | None = None
+    previous_binary: Path | None = None
+    """The binary that the genesis nodes run until their upgrade."""
+    has_transactions: bool = False
+    has_followers: bool = False
+    has_discovery: bool = False
+
+    def count_ports(self) -> int:
+        """Each node and the joiner have two."""
+        return 2 * (self.node_count + 1) + FOLLOWER_COUNT * self.has_followers
 
 
 def write_devnet(binary: Path, flags: dict[str, object]) -> str:
@@ -68,6 +79,18 @@ def prepare_joiner(settings: Settings, directory: Path, api_port: int, peer_port
     (directory / "logs" / f"{name}.log").touch()
 
 
+def keep_only_seed_peers(directory: Path, run: Run, seeds: set[int]) -> None:
+    """Make each node advertise its address, and list only `seeds` as its peers."""
+    for node in range(len(run.api_ports)):
+        path = directory / f"node-{node}.toml"
+        configuration = path.read_text()
+        for peer in set(range(len(run.api_ports))) - seeds:
+            entry = rf'\[\[network.peers]]\naddress = "{run.get_peer_address(peer)}"\n.*\n'
+            configuration = re.sub(entry, "", configuration)
+        keys = f'advertise = ["{run.get_peer_address(node)}"]\nprivate_networks = ["127.0.0.0/8"]\n'
+        path.write_text(configuration.replace("[network]\n", f"[network]\n{keys}"))
+
+
 def prepare_devnet(
     settings: Settings, seed: int, directory: Path, first_port: int, genesis_time_ms: int
 ) -> Run:
@@ -90,14 +113,19 @@ def prepare_devnet(
         "peer-port": peer_port,
         "set": f"memory.budget_mib={MEMORY_BUDGET_MIB}",
     }
-    chain_id = write_devnet(settings.binary, flags)
+    protocol_version = TRANSACTION_VERSION - (settings.previous_binary is not None)
+    flags["protocol-version"] = protocol_version
+    chain_id = write_devnet(settings.previous_binary or settings.binary, flags)
     prepare_joiner(settings, directory, first_port, peer_port)
     genesis = json.loads((directory / "genesis.json").read_bytes())
     genesis_set = ValidatorSet([0] * (settings.node_count + 1), [], [])
+    genesis_set.protocol_version = protocol_version
     for validator in genesis["validators"]:
         genesis_set.node_stakes[validator["node"]] += int(validator["stake"])
         genesis_set.validator_stakes.append(int(validator["stake"]))
         genesis_set.validator_nodes.append(validator["node"])
+    version_line = subprocess.check_output([settings.binary, "--version"], text=True)
+    first_follower_port = peer_port + settings.node_count + 1
     return Run(
         seed=seed,
         chain_id=chain_id,
@@ -110,4 +138,9 @@ def prepare_devnet(
         end_ms=genesis_time_ms + settings.duration_s * 1000,
         hosts=hosts,
         misbehavior=settings.misbehavior,
+        has_transactions=settings.has_transactions,
+        has_discovery=settings.has_discovery,
+        has_upgrade=settings.previous_binary is not None,
+        program_version=version_line.strip().removeprefix("slotfin "),
+        follower_ports=list(range(first_follower_port, first_port + settings.count_ports())),
     )

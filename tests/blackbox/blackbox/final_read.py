@@ -3,6 +3,7 @@
 import asyncio
 import re
 from contextlib import closing
+from itertools import cycle
 from pathlib import Path
 from random import Random
 
@@ -10,9 +11,12 @@ import msgspec
 
 from .client import ANSWER_DECODER, PATH_TEMPLATES, fetch_body, open_session
 from .history import History
+from .ledger import format_lane_key
 from .payments import derive_wallet
 from .processes import CommandError, run_command
-from .records import Delivery, Handover, Query, Receipt, Route, Verification, get_time_ms
+from .records import Delivery, Handover, Query, Receipt, Route, Statement, Verification, get_time_ms
+from .transactions import has_lane
+from .workload import MERCHANT_ACCOUNT
 
 PIPELINE_DEPTH = 256
 COMMON_PAYMENT_COUNT = 2000
@@ -33,7 +37,7 @@ async def read_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:
 async def read_keys(history: History, node: int, route: Route, keys: list[str]) -> None:
     """Uses HTTP pipelining, which aiohttp lacks, to read a million statuses in seconds."""
     host = history.run.get_host(node)
-    reader, writer = await asyncio.open_connection(host, history.run.api_ports[node])
+    reader, writer = await asyncio.open_connection(host, history.run.get_api_port(node))
     request_template = f"GET {PATH_TEMPLATES[route]} HTTP/1.1\r\nHost: {host}\r\n\r\n"
     remaining_keys = list(keys)
     with closing(writer):
@@ -107,8 +111,24 @@ def list_boundary_ids(history: History) -> list[str]:
     )
 
 
-def select_keys(history: History, node_count: int) -> list[dict[Route, list[str]]]:
-    """Return the keys for each node.
+def list_unlisted_ids(history: History) -> list[str]:
+    """Return the transactions that a block may hold without listing a row of them.
+
+    Their receipts give their positions in the blocks.
+    """
+    blocks = history.blocks_by_digest.values()
+    listed_ids = {entry.transaction_id for block in blocks for entry in block.payments}
+    return [
+        submission.id
+        for submission in history.submissions
+        if submission.transaction and submission.id not in listed_ids and submission.may_be_held()
+    ]
+
+
+def select_keys(
+    history: History, node_count: int
+) -> tuple[list[dict[Route, list[str]]], list[str]]:
+    """Return the keys for each node, and the ids whose receipts are read from all nodes.
 
     Each payment is read from at least one node. Acknowledged payments that moved no money, a
     sample of the others and the hot accounts are read from all nodes.
@@ -116,6 +136,7 @@ def select_keys(history: History, node_count: int) -> list[dict[Route, list[str]
     random = Random(f"final_read/{history.run.seed}")
     entries = [entry for block in history.blocks_by_digest.values() for entry in block.payments]
     paid_ids = {entry.id for entry in entries if entry.status == "finalized"}
+    paid_ids |= {entry.transaction_id or "" for entry in entries if entry.status == "finalized"}
     declined_ids = [entry.id for entry in entries if entry.status == "declined"]
     sample = random.sample(entries, min(len(entries), ACCOUNT_SAMPLE_SIZE))
     sample_ids = [entry.id for entry in sample[:COMMON_PAYMENT_COUNT]]
@@ -129,24 +150,60 @@ def select_keys(history: History, node_count: int) -> list[dict[Route, list[str]
     hot_accounts = [derive_wallet(index).account for index in range(HOT_ACCOUNT_COUNT)]
     receipt_ids = sample_ids[:RECEIPT_SAMPLE_SIZE] + declined_ids[:RECEIPT_SAMPLE_SIZE]
     receipt_ids += list_boundary_ids(history)
-    return [
+    unlisted_ids = list_unlisted_ids(history)
+    transaction_ids = sorted({entry.transaction_id for entry in sample if entry.transaction_id})
+    for ids in (unlisted_ids, transaction_ids):
+        receipt_ids += random.sample(ids, min(len(ids), RECEIPT_SAMPLE_SIZE))
+    transactions = [item.transaction for item in history.submissions if item.transaction]
+    lane_owners = {item.sender: item.lane for item in transactions if has_lane(item)}
+    keys: list[dict[Route, list[str]]] = [
         {
             "payment": all_ids[node::node_count] + unpaid_ids + sample_ids,
-            "account": accounts[node::node_count] + hot_accounts,
-            "receipt": receipt_ids,
+            "account": accounts[node::node_count] + hot_accounts + list(lane_owners),
+            "receipt": receipt_ids + unlisted_ids[node::node_count],
+            "lane": [format_lane_key(*item) for item in lane_owners.items()],
+            "supply": [""],
         }
         for node in range(node_count)
     ]
+    return keys, receipt_ids
 
 
-async def read_final_state(history: History, nodes: list[int], tip_height: int) -> None:
+async def read_final_state(history: History, nodes: list[int], tip_height: int) -> list[str]:
+    """Return the ids whose receipts were read from all nodes."""
+    keys, receipt_ids = select_keys(history, len(nodes))
     async with asyncio.TaskGroup() as tasks:
-        for node, keys_by_route in zip(nodes, select_keys(history, len(nodes)), strict=True):
+        for node, keys_by_route in zip(nodes, keys, strict=True):
             tasks.create_task(read_node(history, node, tip_height, keys_by_route))
+    return receipt_ids
 
 
-async def verify_receipts(history: History, binary: Path, directory: Path) -> None:
-    """Verify each receipt of the final read from genesis, as one of the nodes serves it."""
+async def read_statement(history: History, tip_height: int) -> None:
+    """Read the merchant's statement up to `tip_height`, each page from the next follower."""
+    path = f"/v1/accounts/{MERCHANT_ACCOUNT}/payments?limit=100&before_height={tip_height + 1}"
+    statement, suffix = Statement([], tip_height), ""
+    deadline_ms = get_time_ms() + TIMEOUT_S * 1000
+    async with open_session(TIMEOUT_S) as session:
+        for follower in cycle(history.run.list_followers()):
+            response = await fetch_body(session, history.run.get_url(follower, path + suffix))
+            if response and response[0] in RETRYABLE_HTTP_STATUSES and get_time_ms() < deadline_ms:
+                await asyncio.sleep(1)
+                continue
+            if response is None or response[0] != 200:
+                history.errors.append(f"the statement of follower {follower} gave {response}")
+                return
+            page = msgspec.json.decode(response[1], type=Statement)
+            statement.payments += page.payments
+            if page.next_cursor is None:
+                history.statement = statement
+                return
+            suffix = f"&cursor={page.next_cursor}"
+
+
+async def verify_receipts(
+    history: History, receipt_ids: list[str], binary: Path, directory: Path
+) -> None:
+    """Verify the receipt of each id from genesis, as one of the nodes serves it."""
     queries = [query for query in history.queries if query.is_final and query.route == "receipt"]
     Random(f"receipts/{history.run.seed}").shuffle(queries)
     semaphore = asyncio.Semaphore(VERIFIER_COUNT)
@@ -164,5 +221,5 @@ async def verify_receipts(history: History, binary: Path, directory: Path) -> No
             except CommandError as error:
                 verification.error = str(error)
 
-    nodes_by_id = {query.key: query.node for query in queries}
+    nodes_by_id = {query.key: query.node for query in queries if query.key in receipt_ids}
     await asyncio.gather(*(verify_receipt(*item) for item in nodes_by_id.items()))

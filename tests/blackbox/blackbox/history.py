@@ -8,6 +8,7 @@ import msgspec
 from .records import (
     AuditProposal,
     AuditVote,
+    BalanceExport,
     Block,
     ClockReading,
     Delivery,
@@ -19,7 +20,10 @@ from .records import (
     Restore,
     Run,
     Sample,
+    Statement,
+    StopAdvice,
     Submission,
+    Tip,
     Verification,
 )
 
@@ -51,6 +55,18 @@ class History(msgspec.Struct):
     separate_host_count: int = 0
     clock_readings: list[ClockReading] = msgspec.field(default_factory=list)
     load_averages: list[float] = msgspec.field(default_factory=list)
+    cpu_pressures: list[float] = msgspec.field(default_factory=list)
+    """The percentage of time in which a task of the client's machine waited for a core."""
+    follower_faults: list[Fault] = msgspec.field(default_factory=list)
+    stop_advice: list[StopAdvice] = msgspec.field(default_factory=list)
+    statement: Statement | None = None
+    """All pages of the merchant's statement at the end."""
+    balance_exports: list[BalanceExport] = msgspec.field(default_factory=list)
+    archive_tips: list[Tip] = msgspec.field(default_factory=list)
+    """The last block of the archive after each successful export."""
+
+    def record_memory(self, server: int, rss_bytes: int) -> None:
+        self.peak_rss_bytes[server] = max(self.peak_rss_bytes.get(server, 0), rss_bytes)
 
     def store_block(self, body: bytes) -> str:
         """Return the digest of `body`. Equal bodies from several nodes are decoded once."""

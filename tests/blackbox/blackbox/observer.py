@@ -4,21 +4,24 @@ import asyncio
 import os
 from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import suppress
+from pathlib import Path
 from random import Random
 
 import aiohttp
 import msgspec
 
-from .client import TRANSPORT_ERRORS, fetch_query, fetch_sample, open_session
+from .client import TRANSPORT_ERRORS, fetch_body, fetch_query, fetch_sample, open_session
 from .history import History
 from .payments import derive_wallet
-from .records import Answer, Block, Delivery, Query, Receipt, Route, get_time_ms
+from .records import Answer, Block, Delivery, Query, Receipt, Route, StopAdvice, get_time_ms
 from .workload import MERCHANT_ACCOUNT
 
 SAMPLE_INTERVAL_S = 0.15
 BACKFILL_SAMPLE_INTERVAL_S = 0.02
 READ_TIMEOUT_S = 8
 ROUTE_WEIGHTS: dict[Route, int] = {"payment": 12, "account": 8, "block": 4, "receipt": 1}
+STOP_CHECK_INTERVAL_S = 1
+CPU_PRESSURE_FILE = Path("/proc/pressure/cpu")
 
 
 async def parse_events(chunks: AsyncIterable[bytes]) -> AsyncIterator[tuple[int, bytes]]:
@@ -45,15 +48,32 @@ class Observer:
 
     async def watch_nodes(self) -> None:
         """Record until cancelled."""
-        nodes = list(range(len(self.run.api_ports)))
+        nodes = list(self.run.list_servers())
         async with open_session(READ_TIMEOUT_S) as session, asyncio.TaskGroup() as tasks:
             for node in nodes:
                 tasks.create_task(self._poll_node(session, node))
                 tasks.create_task(self._follow_stream(session, [node], is_filtered=False))
             tasks.create_task(self._follow_stream(session, nodes, is_filtered=True))
+            if self.run.has_upgrade:
+                tasks.create_task(self._poll_stop_checks(session))
             while True:
                 self.history.load_averages.append(os.getloadavg()[0])
+                with suppress(OSError):
+                    average = CPU_PRESSURE_FILE.read_text().split()[1].removeprefix("avg10=")
+                    self.history.cpu_pressures.append(float(average))
                 await asyncio.sleep(5)
+
+    async def _poll_stop_checks(self, session: aiohttp.ClientSession) -> None:
+        async def fetch_stop_advice(node: int) -> None:
+            sent_ms = get_time_ms()
+            if response := await fetch_body(session, self.run.get_url(node, "/health/stop")):
+                advice = StopAdvice(node, sent_ms, get_time_ms(), response[0])
+                self.history.stop_advice.append(advice)
+
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(fetch_stop_advice(self.random.randrange(len(self.run.api_ports))))
+                await asyncio.sleep(STOP_CHECK_INTERVAL_S)
 
     async def _poll_node(self, session: aiohttp.ClientSession, node: int) -> None:
         """Alternate statuses and reads, so that each read lies between two statuses."""

@@ -41,9 +41,10 @@ def sign_payment(
     return (struct.pack(">I", expiry_slot) + sha256(message).digest()[:28]).hex(), payment
 
 
-def hash_leaf(payment: Payment, is_paid: bool) -> bytes:
+def hash_leaf(payment: Payment, outcome_byte: int, is_entry: bool = False) -> bytes:
+    """`is_entry` says that `payment` is an entry of a transaction."""
     signed_body = encode_body(payment) + bytes.fromhex(payment.signature)
-    return sha256(b"\x00" + signed_body + (b"\x00" if is_paid else b"\x01")).digest()
+    return sha256((b"\x03" if is_entry else b"\x00") + signed_body + bytes([outcome_byte])).digest()
 
 
 def hash_pair(left: bytes, right: bytes) -> bytes:

@@ -16,6 +16,10 @@ EPOCH_SHIFT = 32
 """A round has its epoch in the bits above these."""
 LOOPBACK_IP = "127.0.0.1"
 NEVER_MS = 2**62
+TRANSACTION_VERSION = 6
+"""The protocol version that enables transactions."""
+NO_LANE = "00" * 16
+ZERO_HASH = "00" * 32
 NO_ANSWER = "no_answer"
 """A timeout or a broken connection: the request may have had an effect."""
 UNDECIDED = "undecided"
@@ -25,7 +29,7 @@ NOT_CONNECTED = "not_connected"
 TERMINAL_STATUSES = frozenset({"finalized", "declined", "expired"})
 FLOOD_MISBEHAVIORS = ("flood", "conflicting_batches")
 DISK_LOSS_KINDS = frozenset({"wipe", "rollback", "restore"})
-RESTART_KINDS = DISK_LOSS_KINDS | {"kill", "absence"}
+RESTART_KINDS = DISK_LOSS_KINDS | {"kill", "upgrade", "absence"}
 
 FaultKind = Literal[
     "kill",
@@ -39,10 +43,11 @@ FaultKind = Literal[
     "one_way_cut",
     "slow_uplink",
     "byzantine",
+    "upgrade",
     "absence",
 ]
 """A cut is a partition of under a second. A node is absent before it joins and after it leaves."""
-Route = Literal["payment", "account", "block", "receipt", "events"]
+Route = Literal["payment", "account", "block", "receipt", "events", "lane", "supply"]
 RecordT = TypeVar("RecordT")
 
 
@@ -59,6 +64,9 @@ class ValidatorSet(Struct):
     submitted_ms: int = 0
     finalized_ms: int | None = 0
     max_block_payments: int = 262_144
+    protocol_version: int = TRANSACTION_VERSION
+    issuer: str | None = None
+    compliance: str | None = None
 
     def list_members(self) -> list[int]:
         return [node for node, stake in enumerate(self.node_stakes) if stake]
@@ -89,6 +97,25 @@ class Run(Struct):
     hosts: tuple[str, ...] = (LOOPBACK_IP,)
     misbehavior: str | None = None
     """Replaces the drawn misbehavior of each Byzantine fault."""
+    has_transactions: bool = False
+    has_discovery: bool = False
+    """The configurations list only some peers, and address records supply the others."""
+    has_upgrade: bool = False
+    program_version: str = ""
+    """That of the tested binary."""
+    follower_ports: list[int] = msgspec.field(default_factory=list)
+    follower_upstreams: list[list[int]] = msgspec.field(default_factory=list)
+
+    def list_followers(self) -> range:
+        """Followers are numbered after the nodes."""
+        return range(len(self.api_ports), len(self.api_ports) + len(self.follower_ports))
+
+    def list_servers(self) -> range:
+        """Return the nodes and the followers."""
+        return range(self.list_followers().stop)
+
+    def get_upstreams(self, follower: int) -> list[int]:
+        return self.follower_upstreams[follower - len(self.api_ports)]
 
     def find_active_sets(self, time_ms: int) -> list[ValidatorSet]:
         """Return the set in effect at `time_ms`, or both sets during a handover."""
@@ -115,8 +142,11 @@ class Run(Struct):
     def get_peer_address(self, node: int) -> str:
         return f"{self.get_host(node)}:{self.api_ports[node] + len(self.api_ports)}"
 
-    def get_url(self, node: int, path: str) -> str:
-        return f"http://{self.get_host(node)}:{self.api_ports[node]}{path}"
+    def get_api_port(self, server: int) -> int:
+        return (self.api_ports + self.follower_ports)[server]
+
+    def get_url(self, server: int, path: str) -> str:
+        return f"http://{self.get_host(server)}:{self.get_api_port(server)}{path}"
 
 
 class Fault(Struct):
@@ -169,6 +199,41 @@ class Payment(Struct, gc=False):
     signature: str
 
 
+class SignerSet(Struct):
+    keys: list[str]
+    threshold: int
+
+
+class Operation(Struct, omit_defaults=True):
+    """The fields that `type` does not have are empty."""
+
+    type: str
+    recipient: str = ""
+    account: str = ""
+    amount: str = ""
+    reference: str = ""
+    is_frozen: bool | None = None
+    keys: list[str] = msgspec.field(default_factory=list)
+    threshold: int = 0
+
+
+class KeySignature(Struct):
+    key: str
+    signature: str
+
+
+class Transaction(Struct):
+    """A signed transaction, as the API encodes it."""
+
+    sender: str
+    expiry_slot: int
+    lane: str
+    lane_count: int
+    lane_digest: str
+    operations: list[Operation]
+    signatures: list[KeySignature] = msgspec.field(default_factory=list)
+
+
 class Attempt(Struct, array_like=True, gc=False):
     """`outcome` is a payment status if `is_acknowledged`, otherwise an error code."""
 
@@ -185,9 +250,18 @@ class Submission(Struct, array_like=True, gc=False):
     payment: Payment
     scheduled_ms: int
     attempts: list[Attempt]
+    transaction: Transaction | None = None
+    """If it is present, `payment` is its header entry."""
 
     def is_acknowledged(self) -> bool:
         return any(attempt.is_acknowledged for attempt in self.attempts)
+
+    def may_be_held(self) -> bool:
+        """Return whether some attempt was not refused."""
+        return any(
+            attempt.is_acknowledged or attempt.outcome in (NO_ANSWER, UNDECIDED)
+            for attempt in self.attempts
+        )
 
 
 class Tip(Struct, gc=False):
@@ -206,6 +280,11 @@ class SyncProgress(Struct, gc=False):
     stage: str
 
 
+class Versions(Struct, gc=False):
+    program_version: str
+    protocol_version: int
+
+
 class NodeStatus(Struct, gc=False):
     sync_state: str
     head: Tip
@@ -216,6 +295,7 @@ class NodeStatus(Struct, gc=False):
     retirement: Retirement | None = None
     sync_progress: SyncProgress | None = None
     data_loss: str | None = None
+    versions: Versions | None = None
 
 
 class Sample(Struct, gc=False):
@@ -237,12 +317,29 @@ class Sample(Struct, gc=False):
         return bool(self.status and self.status.retirement and self.status.retirement.may_stop)
 
 
+class StopAdvice(Struct):
+    """One answered `GET /health/stop`."""
+
+    node: int
+    sent_ms: int
+    answered_ms: int
+    http_status: int
+
+
+class BalanceExport(Struct):
+    """`total` is the sum of the rows that `slotfin export-balances` wrote."""
+
+    node: int
+    height: int
+    total: int
+
+
 class ApiError(Struct, gc=False):
     code: str
 
 
 class Answer(Struct, omit_defaults=True, repr_omit_defaults=True, gc=False):
-    """The checked fields of a payment status, an account, a block header or an error."""
+    """The checked fields of a status, an account, a lane, the supply, a block or an error."""
 
     id: str | None = None
     status: str | None = None
@@ -253,10 +350,20 @@ class Answer(Struct, omit_defaults=True, repr_omit_defaults=True, gc=False):
     root: str | None = None
     balance: str | None = None
     error: ApiError | None = None
+    decline_code: str | None = None
+    operation_index: int | None = None
+    is_frozen: bool = False
+    signers: SignerSet | None = None
+    count: int | None = None
+    digest: str | None = None
+    last_transaction_id: str | None = None
+    supply: str | None = None
+    issuer: str | None = None
+    compliance: str | None = None
 
 
 class Query(Struct, array_like=True, gc=False):
-    """One answered read. `key` is a payment id, an account key or a height."""
+    """One answered read. `key` is a payment id, an account key, a lane's path or a height."""
 
     node: int
     route: Route
@@ -277,6 +384,16 @@ class BlockPayment(Struct, gc=False):
     expiry_slot: int
     reference: str
     status: str
+    decline_code: str | None = None
+    operation_index: int | None = None
+    transaction_id: str | None = None
+    kind: str | None = None
+
+
+class Statement(Struct):
+    payments: list[BlockPayment]
+    height: int
+    next_cursor: str | None = None
 
 
 class Block(Struct):
@@ -343,6 +460,7 @@ class Receipt(Struct):
     headers: list[Header]
     finality_proof: FinalityProof
     handovers: list[Handover] = msgspec.field(default_factory=list)
+    operation_index: int | None = None
 
 
 class Verification(Struct):

@@ -17,6 +17,7 @@ from .checks.liveness import (
     measure_recoveries,
 )
 from .checks.submissions import find_overdue_payments
+from .ledger import PAID, get_reported_outcome
 from .records import SLOT_MS, Fault
 from .timeline import Interval, find_checked_intervals, find_quorum, measure_overlap_ms
 from .workload import ORDINARY_KINDS
@@ -31,6 +32,8 @@ class Report(Struct):
     violations: dict[str, list[str]]
     measures: dict[str, float | None]
     payments: dict[str, int]
+    transactions: dict[str, int]
+    """The included ones by outcome, and the applied operations by type."""
     failed_attempts: dict[str, int]
     checked: dict[str, int]
     fault_counts: dict[str, int]
@@ -46,7 +49,7 @@ def measure_latencies_s(analysis: Analysis) -> list[float]:
     """
     arrivals: defaultdict[int, dict[int, int]] = defaultdict(dict)
     for delivery in analysis.history.deliveries:
-        if delivery.source != "recipient_stream":
+        if delivery.source != "recipient_stream" and delivery.node in analysis.nodes:
             arrivals[delivery.height].setdefault(delivery.node, delivery.received_ms)
     finality_times = {}
     for height, times in arrivals.items():
@@ -71,6 +74,7 @@ def measure_share(analysis: Analysis, intervals: list[Interval]) -> float:
 def compute_measures(analysis: Analysis) -> dict[str, float | None]:
     latencies = measure_latencies_s(analysis) or [math.inf]
     load_averages = analysis.history.load_averages or [math.nan]
+    pressures = analysis.history.cpu_pressures or [math.nan]
     recoveries = [(end - start) / SLOT_MS for _, (start, end) in measure_recoveries(analysis)]
     outages_ms = [end - start for start, end, quorum in analysis.segments if not quorum]
     lags = [lag for _, lag in (*measure_lags(analysis), *measure_network_lags(analysis))]
@@ -80,7 +84,7 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
     send_delays_ms = (
         submission.attempts[0].sent_ms - submission.scheduled_ms
         for submission in analysis.history.submissions
-        if submission.attempts
+        if submission.attempts and submission.kind != "contested"
     )
     network_share = measure_share(analysis, find_checked_intervals(analysis.segments, None))
     return {
@@ -97,7 +101,19 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
         "max_clock_error_ms": analysis.clock_offsets.measure_max_error_ms(),
         "mean_load_average": round(fmean(load_averages), 1),
         "max_load_average": round(max(load_averages), 1),
+        "mean_cpu_pressure": round(fmean(pressures), 1),
+        "max_cpu_pressure": max(pressures),
     }
+
+
+def count_transactions(analysis: Analysis) -> dict[str, int]:
+    counts: Counter[str] = Counter()
+    for transaction_id, transaction in analysis.transactions.items():
+        if inclusion := analysis.inclusions.get(transaction_id):
+            outcome = get_reported_outcome(inclusion[1])
+            counts[outcome.code] += 1
+            counts.update(item.type for item in transaction.operations if outcome == PAID)
+    return dict(sorted(counts.items()))
 
 
 def count_payments(analysis: Analysis) -> dict[str, int]:
@@ -139,24 +155,28 @@ def build_report(analysis: Analysis) -> Report:
             and query.answered_ms > query.sent_ms + 1000
             for query in history.queries
         ),
+        "stop_refusals": sum(advice.http_status == 503 for advice in history.stop_advice),
         "restores": len(history.restores),
         "restored_nodes": history.restored_node_count,
         "changes": len(history.run.validator_sets) - 1,
     }
+    faults = history.faults + history.follower_faults
     return Report(
         seed=history.run.seed,
         violation_counts={name: len(messages) for name, messages in violations.items()},
         violations={name: messages[:SAVED_MESSAGE_COUNT] for name, messages in violations.items()},
         measures=compute_measures(analysis),
         payments=count_payments(analysis),
+        transactions=count_transactions(analysis),
         failed_attempts=dict(
             Counter(attempt.outcome for attempt in attempts if not attempt.is_acknowledged)
         ),
         checked=count_evidence(analysis) | optional_evidence,
-        fault_counts=dict(Counter(str(fault.kind) for fault in history.faults)),
+        fault_counts=dict(Counter(str(fault.kind) for fault in history.faults))
+        | dict(Counter(f"follower_{fault.kind}" for fault in history.follower_faults)),
         faults=[
             describe_fault(analysis, fault)
-            for fault in sorted(history.faults, key=lambda fault: fault.start_ms)
+            for fault in sorted(faults, key=lambda fault: fault.start_ms)
         ],
         changes=[
             f"nodes {item.list_members()}, max_block_payments {item.max_block_payments}, "
@@ -170,9 +190,16 @@ def build_report(analysis: Analysis) -> Report:
 
 def format_verdict(report: Report) -> str:
     lines = [f"{'FAIL' if report.violations else 'PASS'} seed {report.seed}"]
-    for section in ("measures", "fault_counts", "payments", "failed_attempts", "checked"):
+    for section in (
+        "measures",
+        "fault_counts",
+        "payments",
+        "transactions",
+        "failed_attempts",
+        "checked",
+    ):
         values = ", ".join(f"{name} {value}" for name, value in getattr(report, section).items())
-        lines.append(f"  {section}: {values}")
+        lines.append(f"  {section}: {values or 'none'}")
     for name, messages in report.violations.items():
         lines.append(f"  VIOLATION of {name} ({report.violation_counts[name]}):")
         lines += [f"    {message}" for message in messages[:PRINTED_MESSAGE_COUNT]]

@@ -10,11 +10,13 @@ from pathlib import Path
 
 import msgspec
 
-from .changes import Operators, draw_changes, generate_change_keys
+from .changes import Operators, draw_changes, draw_seed_peers, generate_change_keys
 from .client import fetch_sample, open_session
 from .cluster import Cluster
-from .devnet import Settings, prepare_devnet
-from .final_read import read_final_state, read_handovers, verify_receipts
+from .devnet import Settings, keep_only_seed_peers, prepare_devnet
+from .exports import export_archives, export_balances, verify_archive
+from .final_read import read_final_state, read_handovers, read_statement, verify_receipts
+from .followers import Followers, draw_upstreams
 from .history import History
 from .hosts import Exchange, Host
 from .observer import READ_TIMEOUT_S, Observer
@@ -33,7 +35,7 @@ async def wait_for_finality(cluster: Cluster, slot: int, timeout_ms: int) -> int
     """Wait until all nodes are ready and have finalized `slot`. Return their common height."""
     deadline_ms = get_time_ms() + timeout_ms
     history = cluster.history
-    pending_nodes = set(cluster.list_present_nodes())
+    pending_nodes = set(cluster.list_present_servers())
     heights = []
     async with open_session(READ_TIMEOUT_S) as session:
         while get_time_ms() < deadline_ms:
@@ -56,11 +58,16 @@ async def run_load_workers(run: Run, directory: Path) -> None:
     (directory / "run.json").write_bytes(msgspec.json.encode(run))
     worker_count = math.ceil(run.tps / TPS_PER_WORKER)
     log_file = directory / "workers.log"
+    commands = [
+        ["blackbox.load", str(directory), str(index), str(worker_count)]
+        for index in range(worker_count)
+    ]
+    if run.has_transactions:
+        commands.append(["blackbox.transaction_load", str(directory)])
     with ExitStack() as stack:
         workers = []
-        for index in range(worker_count):
-            arguments = [str(directory), str(index), str(worker_count)]
-            worker = start_process([sys.executable, "-m", "blackbox.load", *arguments], log_file)
+        for arguments in commands:
+            worker = start_process([sys.executable, "-m", *arguments], log_file)
             stack.callback(kill_process, worker)
             workers.append(worker)
         while (exit_codes := {worker.poll() for worker in workers}) != {0}:
@@ -84,6 +91,17 @@ async def observe_empty_disks(cluster: Cluster) -> None:
 
 
 async def drive_cluster(cluster: Cluster, exchange: Exchange, load_directory: Path) -> None:
+    followers = Followers(cluster)
+    try:
+        followers.start_followers()
+        await drive_load(cluster, followers, exchange, load_directory)
+    finally:
+        followers.kill_followers()
+
+
+async def drive_load(
+    cluster: Cluster, followers: Followers, exchange: Exchange, load_directory: Path
+) -> None:
     history, run = cluster.history, cluster.history.run
     cluster.apply_faults()
     if await wait_for_finality(cluster, 1, START_TIMEOUT_MS) is None:
@@ -99,16 +117,24 @@ async def drive_cluster(cluster: Cluster, exchange: Exchange, load_directory: Pa
             run_load_workers(run, load_directory),
             Operators(cluster).make_changes(changes),
             cluster.inject_faults(draw_schedule(run, changes)),
+            followers.inject_faults(),
+            export_archives(followers),
         )
         tip_height = await wait_for_finality(cluster, run.get_last_expiry_slot(), DRAIN_TIMEOUT_MS)
         observer_task.cancel()
     history.submissions += read_records(load_directory, "submissions-*.jsonl", Submission)
     history.queries += read_records(load_directory, "queries-*.jsonl", Query)
     shutil.rmtree(load_directory)
-    await read_handovers(history, cluster.list_present_nodes())
+    await read_handovers(history, cluster.list_present_servers())
     if tip_height is not None:
-        await read_final_state(history, cluster.list_present_nodes(), tip_height)
-        await verify_receipts(history, cluster.binary, cluster.directory)
+        receipt_ids = await read_final_state(history, cluster.list_present_servers(), tip_height)
+        await verify_receipts(history, receipt_ids, cluster.binary, cluster.directory)
+        if run.follower_ports:
+            await read_statement(history, tip_height)
+            await verify_archive(followers)
+        if run.has_transactions:
+            cluster.kill_nodes()
+            await export_balances(cluster)
     exchange.publish_value("end", True)
 
 
@@ -123,15 +149,21 @@ async def run_nodes(cluster: Cluster, driver: Awaitable[None]) -> None:
 
 async def record_history(settings: Settings, seed: int, run_directory: Path) -> History:
     directory = run_directory / "devnet"
-    with reserve_ports(2 * (settings.node_count + 1)) as first_port:
+    with reserve_ports(settings.count_ports()) as first_port:
         run = prepare_devnet(settings, seed, directory, first_port, get_time_ms())
         generate_change_keys(settings.binary, directory, run)
+        if settings.has_followers:
+            run.follower_upstreams = draw_upstreams(run)
+        if settings.has_discovery:
+            keep_only_seed_peers(directory, run, draw_seed_peers(run))
         exchange = Exchange()
         exchange.publish_value("genesis", run)
         key_files = (directory / "keys").glob("*.json")
         exchange.publish_value("keys", {path.name: path.read_bytes() for path in key_files})
         local_nodes = range(0 if settings.hosts else len(run.api_ports))
-        cluster = Cluster(settings.binary, directory, History(run), local_nodes)
+        cluster = Cluster(
+            settings.binary, directory, History(run), local_nodes, settings.previous_binary
+        )
         async with exchange.serve_hosts(settings, cluster.history):
             await run_nodes(cluster, drive_cluster(cluster, exchange, run_directory / "load"))
     return cluster.history

@@ -1,7 +1,7 @@
 """Draws overlapping faults from the seed.
 
 They affect less than a third of the stake of every epoch, except for at most one outage, which
-removes the quorum, and one period in which all uplinks are slow.
+removes the quorum, one period in which all uplinks are slow, and the upgrade of a larger node.
 """
 
 from collections.abc import Iterable
@@ -38,6 +38,7 @@ CUT_PERIOD_SLOTS = 15
 CUT_SERIES_SLOTS = 6
 RESTART_MARGIN_MS = 2 * SLOT_MS
 """A restarted node counts as faulty for this long, because it skips its first duties."""
+UPGRADE_MS = 500
 SAFETY_KINDS = DISK_LOSS_KINDS | {"byzantine"}
 SAFETY_MARGIN_MS = 10 * SLOT_MS
 """Safety requires that less than a third of stake lies or recovers from disk loss at one time."""
@@ -49,11 +50,14 @@ def is_below_third(stakes: list[int], nodes: Iterable[int]) -> bool:
 
 def find_affected_nodes(faults: list[Fault], new_fault: Fault, margin_ms: int) -> set[int]:
     """Return the targets of `faults` that overlap `new_fault`; restarts end `margin_ms` later."""
+
+    def get_end_ms(fault: Fault) -> int:
+        return fault.end_ms + (margin_ms if fault.kind in RESTART_KINDS else 0)
+
     return {
         node
         for fault in faults
-        if fault.start_ms <= new_fault.end_ms
-        and fault.end_ms + (margin_ms if fault.kind in RESTART_KINDS else 0) >= new_fault.start_ms
+        if fault.start_ms <= get_end_ms(new_fault) and get_end_ms(fault) >= new_fault.start_ms
         for node in fault.nodes
     }
 
@@ -66,6 +70,16 @@ class Scheduler:
         self.epoch_stakes = [run.validator_sets[0].node_stakes]
         self.epoch_stakes += [change.node_stakes for change in changes]
         self.faults: list[Fault] = []
+        self.upgrades: list[Fault] = []
+
+    def add_upgrades(self) -> None:
+        """Restart the genesis nodes one by one, at equal intervals throughout the run."""
+        nodes = self.run.validator_sets[0].list_members()
+        self.random.shuffle(nodes)
+        interval_ms = (self.run.end_ms - self.run.start_ms) * 9 // 10 // len(nodes)
+        for index, node in enumerate(nodes):
+            start_ms = self.run.start_ms + index * interval_ms + self.random.randrange(SLOT_MS)
+            self.upgrades.append(Fault("upgrade", [node], start_ms, start_ms + UPGRADE_MS))
 
     def add_minority_faults(self) -> None:
         """Use every kind once before any is repeated."""
@@ -147,6 +161,11 @@ class Scheduler:
     def _list_faulty_groups(self, fault: Fault) -> list[set[int]]:
         """Return the groups that must each stay below a third together with the new targets."""
         groups = [find_affected_nodes(self.faults, fault, RESTART_MARGIN_MS)]
+        groups += [
+            groups[0] | find_affected_nodes(self.upgrades, upgrade, RESTART_MARGIN_MS)
+            for upgrade in self.upgrades
+            if find_affected_nodes([upgrade], fault, RESTART_MARGIN_MS)
+        ]
         if fault.kind in SAFETY_KINDS:
             safety_faults = [other for other in self.faults if other.kind in SAFETY_KINDS]
             groups.append(find_affected_nodes(safety_faults, fault, SAFETY_MARGIN_MS))
@@ -177,9 +196,11 @@ class Scheduler:
 
 def draw_schedule(run: Run, changes: list[PlannedChange]) -> list[Fault]:
     scheduler = Scheduler(run, changes)
+    if run.has_upgrade:
+        scheduler.add_upgrades()
     scheduler.add_minority_faults()
     if scheduler.random.random() < OUTAGE_PROBABILITY:
         scheduler.add_outage()
     scheduler.add_cuts()
     scheduler.add_slow_network()
-    return sorted(scheduler.faults, key=lambda fault: fault.start_ms)
+    return sorted(scheduler.faults + scheduler.upgrades, key=lambda fault: fault.start_ms)

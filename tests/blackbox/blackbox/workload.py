@@ -3,7 +3,13 @@
 from itertools import accumulate, cycle
 from random import Random
 
-from .payments import MAX_EXPIRY_DISTANCE_SLOTS, OPENING_BALANCE, derive_wallet, sign_payment
+from .payments import (
+    MAX_EXPIRY_DISTANCE_SLOTS,
+    OPENING_BALANCE,
+    Wallet,
+    derive_wallet,
+    sign_payment,
+)
 from .records import Run, Submission
 
 EXPIRY_DISTANCE_SLOTS = 15
@@ -13,8 +19,11 @@ BURST_DURATION_MS = 10_000
 NEW_ACCOUNT_PREFIX = "00" * 12
 """Marks the recipients that have no opening balance."""
 MERCHANT_ACCOUNT = derive_wallet(3).account
+RESERVED_WALLET_COUNT = 32
+"""The last wallets, which only the transactions' worker uses."""
+ISSUER_INDEX, COMPLIANCE_INDEX = 0, 1
 
-ORDINARY_KINDS = frozenset({"plain", "new_recipient", "duplicate", "replay"})
+ORDINARY_KINDS = frozenset({"plain", "new_recipient", "duplicate", "replay", "split"})
 """Kinds that are funded and expire late enough for retries."""
 EXPECTED_REFUSALS = {
     "bad_signature": "bad_signature",
@@ -41,6 +50,10 @@ def get_offered_tps(run: Run, time_ms: int) -> int:
     return run.tps * BURST_FACTOR if is_burst else run.tps
 
 
+def derive_reserved_wallet(run: Run, index: int) -> Wallet:
+    return derive_wallet(run.wallet_count - RESERVED_WALLET_COUNT + index)
+
+
 class Workload:
     """The last tenth of the wallets makes only double spends, so all others stay funded."""
 
@@ -49,7 +62,8 @@ class Workload:
         self.random = Random(f"workload/{run.seed}/{worker_index}")
         self.funded_count = run.wallet_count * 9 // 10
         first_spender = self.funded_count + worker_index
-        self.double_spenders = cycle(range(first_spender, run.wallet_count, worker_count))
+        first_reserved = run.wallet_count - RESERVED_WALLET_COUNT
+        self.double_spenders = cycle(range(first_spender, first_reserved, worker_count))
 
     def draw_submissions(self, scheduled_ms: int) -> list[Submission]:
         """Return one payment, or both halves of a double spend."""
@@ -64,6 +78,12 @@ class Workload:
         """Return funded payments for one request, which is not retried."""
         sender_indexes = self.random.choices(range(self.funded_count), k=payment_count)
         return [self._sign_submission("payroll", index, scheduled_ms) for index in sender_indexes]
+
+    def draw_funded_wallet(self) -> Wallet:
+        return derive_wallet(self._draw_sender_index("plain"))
+
+    def draw_hot_wallet(self) -> Wallet:
+        return derive_wallet(self._draw_hot_index())
 
     def _draw_hot_index(self) -> int:
         """Draw a wallet index from a log-uniform distribution: Zipf with exponent 1."""
@@ -88,7 +108,7 @@ class Workload:
         return min(slot + EXPIRY_DISTANCE_SLOTS, self.run.get_last_expiry_slot())
 
     def _sign_submission(self, kind: str, sender_index: int, scheduled_ms: int) -> Submission:
-        recipient = derive_wallet(self._draw_hot_index()).account
+        recipient = self.draw_hot_wallet().account
         amount = self.random.randrange(1, 10_000)
         if kind == "new_recipient":
             recipient = NEW_ACCOUNT_PREFIX + self.random.randbytes(20).hex()

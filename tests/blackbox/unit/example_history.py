@@ -100,6 +100,7 @@ def add_payments(history: History) -> None:
         block.payments.append(
             BlockPayment(history.submissions[index].id, *fields, payment.reference, status)
         )
+    block.payments[DECLINED].decline_code = answers[DECLINED].decline_code = "insufficient_funds"
     block.payment_count = 2
     history.queries = [
         Query(0, "payment", str(answer.id), END_MS, END_MS, 200, answer, True) for answer in answers
@@ -119,8 +120,8 @@ def build_proof(height: int, epoch: int) -> FinalityProof:
 
 def add_receipt(history: History) -> None:
     paid, declined = history.submissions[PAID], history.submissions[DECLINED]
-    sibling = hash_leaf(declined.payment, is_paid=False)
-    payments_root = hash_pair(hash_leaf(paid.payment, is_paid=True), sibling).hex()
+    sibling = hash_leaf(declined.payment, outcome_byte=1)
+    payments_root = hash_pair(hash_leaf(paid.payment, outcome_byte=0), sibling).hex()
     header = Header(PAYMENT_HEIGHT, PAYMENT_HEIGHT, get_root(PAYMENT_HEIGHT - 1), 2, payments_root)
     proof = build_proof(PAYMENT_HEIGHT, epoch=0)
     history.verifications = [Verification(paid.id, None), Verification(declined.id, "declined")]

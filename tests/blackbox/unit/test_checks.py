@@ -22,7 +22,7 @@ from blackbox.records import (
 )
 from blackbox.report import build_report, format_verdict
 
-from . import defects
+from . import defects, feature_defects  # noqa: F401 (it registers its defects)
 from .example_history import EXPIRED, PAID, add_change, build_history, build_status
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from itertools import pairwise, product
 from random import Random
 from typing import get_args
 
@@ -62,10 +63,11 @@ def test_parser_skips_comments_and_incomplete_events(chunk_size: int) -> None:
     assert asyncio.run(collect_events()) == [(7, b"{}"), (8, b"{}")]
 
 
-def draw_run(seed: int) -> tuple[Run, list[Fault]]:
+def draw_run(seed: int, has_upgrade: bool = False) -> tuple[Run, list[Fault]]:
     """Return a run in which the sets of all epochs are active throughout, and its faults."""
     random = Random(seed)
     run = build_run(seed, [*(random.randint(10, 1000) for _ in range(random.randint(4, 16))), 0])
+    run.has_upgrade = has_upgrade
     changes = draw_changes(run)
     faults = draw_schedule(run, changes)
     run.validator_sets += [ValidatorSet(change.node_stakes, [], [], 0, None) for change in changes]
@@ -96,14 +98,23 @@ def test_only_the_outage_removes_the_quorum() -> None:
 
 def test_schedules_have_every_kind_and_less_than_a_third_of_byzantine_stake() -> None:
     all_faults = []
-    for seed in range(50):
-        run, faults = draw_run(seed)
+    for seed, has_upgrade in product(range(50), (False, True)):
+        run, faults = draw_run(seed, has_upgrade)
         assert is_minority(
             run, [node for item in faults if item.misbehavior for node in item.nodes]
         )
         all_faults += faults
     assert {fault.kind for fault in all_faults} == set(get_args(FaultKind)) - {"absence"}
     assert {fault.misbehavior for fault in all_faults} == {None}.union(*MISBEHAVIOR_GROUPS)
+
+
+def test_each_genesis_node_is_upgraded_once_and_alone() -> None:
+    for seed in range(50):
+        run, faults = draw_run(seed, has_upgrade=True)
+        upgrades = [fault for fault in faults if fault.kind == "upgrade"]
+        nodes = sorted(node for fault in upgrades for node in fault.nodes)
+        assert nodes == run.validator_sets[0].list_members()
+        assert all(earlier.end_ms < later.start_ms for earlier, later in pairwise(upgrades))
 
 
 def test_workload_has_every_kind_and_distinct_ids() -> None:

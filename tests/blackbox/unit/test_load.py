@@ -21,7 +21,7 @@ def test_only_a_504_without_an_error_is_retried(body: object, is_retried: bool) 
 
     async def submit_batch() -> None:
         async with RawTestServer(handle_request) as server, ClientSession() as session:
-            url = str(server.make_url("/v1/payments"))
+            url = str(server.make_url(""))
             answer = (await post_payments(session, url, build_history().submissions))[-1]
             assert answer.error
             assert (answer.error.code in RETRYABLE_OUTCOMES) == is_retried

@@ -10,6 +10,7 @@ from . import (
     coverage,
     epochs,
     expiry,
+    followers,
     liveness,
     memory,
     receipts,
@@ -18,6 +19,8 @@ from . import (
     signatures,
     staleness,
     submissions,
+    transactions,
+    upgrades,
     waits,
 )
 
@@ -55,6 +58,14 @@ CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "empty_disks": restores.check_empty_disks,
     "backfill": backfill.check_backfill,
     "waits": waits.check_waits,
+    "transactions": transactions.check_transactions,
+    "lanes": transactions.check_lanes,
+    "supply": transactions.check_supply,
+    "followers": followers.check_followers,
+    "statements": followers.check_statements,
+    "archives": followers.check_archives,
+    "versions": upgrades.check_versions,
+    "stop_advice": upgrades.check_stop_advice,
     "run": coverage.check_run,
 }
 

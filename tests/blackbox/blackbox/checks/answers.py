@@ -19,8 +19,10 @@ def get_terminal_answer(analysis: Analysis, payment_id: str) -> Answer:
     if payment_id not in analysis.inclusions:
         return Answer(payment_id, "expired")
     block, entry = analysis.inclusions[payment_id]
-    reason = "insufficient_funds" if entry.status == "declined" else None
-    return Answer(payment_id, entry.status, reason, block.slot, block.height, block.root)
+    reason = entry.decline_code if entry.decline_code == "insufficient_funds" else None
+    answer = Answer(payment_id, entry.status, reason, block.slot, block.height, block.root)
+    answer.decline_code, answer.operation_index = entry.decline_code, entry.operation_index
+    return answer
 
 
 def get_expiry_slot(payment_id: str) -> int:
@@ -39,15 +41,20 @@ def check_statuses(analysis: Analysis) -> Iterator[str]:
 def check_balances(analysis: Analysis) -> Iterator[str]:
     for query in analysis.history.queries:
         if query.route == "account" and query.http_status == 200:
-            expected = analysis.replay.get_balance(query.key, query.answer.height or 0)
-            if query.answer.balance != str(expected):
-                yield f"{describe_query(analysis, query)}, expected balance {expected}"
+            ledger, answer, height = analysis.ledger, query.answer, query.answer.height or 0
+            expected = (
+                str(ledger.get_balance(query.key, height)),
+                ledger.is_frozen(query.key, height),
+                ledger.get_signer_set(query.key, height),
+            )
+            if (answer.balance, answer.is_frozen, answer.signers) != expected:
+                yield f"{describe_query(analysis, query)}, expected {expected}"
 
 
 def is_stale(analysis: Analysis, query: Query, height: int) -> bool:
     """Return whether the answer contradicts a finalized tip at `height` or above."""
     match query.route, query.http_status:
-        case "account", 200:
+        case "account" | "lane" | "supply", 200:
             return (query.answer.height or 0) < height
         case "block", 404:
             return int(query.key) <= height

@@ -109,7 +109,7 @@ def find_stalled_streams(analysis: Analysis) -> Iterator[str]:
 
 def check_streams(analysis: Analysis) -> Iterator[str]:
     yield from find_stalled_streams(analysis)
-    streamed_heights = dict.fromkeys(analysis.nodes, 0)
+    streamed_heights = dict.fromkeys(analysis.run.list_servers(), 0)
     for delivery in analysis.history.deliveries:
         node, height = delivery.node, delivery.height
         if height != delivery.expected_height:
@@ -126,7 +126,7 @@ def check_streams(analysis: Analysis) -> Iterator[str]:
         max((segment.end_ms for segment in analysis.segments), default=0) - MAX_STREAM_DELAY_MS
     )
     for node, height in streamed_heights.items():
-        has_left = not analysis.run.validator_sets[-1].node_stakes[node]
+        has_left = node in analysis.nodes and not analysis.run.validator_sets[-1].node_stakes[node]
         reported_height = analysis.get_reported_height(node, deadline_ms)
         if height < reported_height and not has_left:
             yield f"the stream of node {node} stopped at height {height} of {reported_height}"
@@ -135,16 +135,17 @@ def check_streams(analysis: Analysis) -> Iterator[str]:
 def check_execution(analysis: Analysis) -> Iterator[str]:
     included_ids = set()
     for height, block in analysis.chain.items():
-        if block.payment_count != len(block.payments):
-            yield f"height {height} lists {len(block.payments)} of {block.payment_count} payments"
-        for entry in block.payments:
-            if entry.id in included_ids:
-                yield f"payment {entry.id} is included again at height {height}"
-            included_ids.add(entry.id)
+        entries = analysis.list_block_entries(height)
+        if block.payment_count != len(entries):
+            yield f"height {height} shows {len(entries)} of {block.payment_count} payments"
+        for entry_id, entry in entries:
+            if entry_id in included_ids:
+                yield f"payment {entry_id} is included again at height {height}"
+            included_ids.add(entry_id)
             if not 0 <= entry.expiry_slot - block.slot <= MAX_EXPIRY_DISTANCE_SLOTS:
-                yield f"payment {entry.id} is outside its expiry window in slot {block.slot}"
+                yield f"payment {entry_id} is outside its expiry window in slot {block.slot}"
+        for entry in block.payments:
             payment = analysis.find_payment(entry.id)
             if payment is None or encode_body(payment) != encode_body(entry):
                 yield f"height {height} holds {entry}, which no client sent"
-    for height, entry in analysis.replay.wrong_outcomes:
-        yield f"payment {entry.id} is {entry.status} at height {height}, contrary to the replay"
+    yield from analysis.wrong_outcomes

@@ -5,13 +5,14 @@ from collections.abc import Iterator
 
 from ..analysis import Analysis
 from .answers import describe_query
+from .followers import measure_follower_deficits
 from .liveness import measure_lags
 
 
 def count_evidence(analysis: Analysis) -> dict[str, int]:
     history = analysis.history
     answer_counts = Counter(query.route for query in history.queries if query.http_status == 200)
-    return {
+    counts = {
         "blocks": len(analysis.chain),
         "block_copies": len(history.deliveries),
         "included_payments": len(analysis.inclusions),
@@ -25,6 +26,18 @@ def count_evidence(analysis: Analysis) -> dict[str, int]:
         "lag_samples": sum(1 for _ in measure_lags(analysis)),
         "signatures": sum(len(entry.validators) for entry in history.audit_entries),
     }
+    if history.run.has_transactions:
+        counts["transactions"] = sum(map(len, analysis.transaction_ids.values()))
+        counts["lanes"] = answer_counts["lane"]
+        counts["supplies"] = answer_counts["supply"]
+        counts["balance_exports"] = len(history.balance_exports)
+    if history.run.follower_ports:
+        counts["follower_delays"] = sum(1 for _ in measure_follower_deficits(analysis))
+        counts["statement_rows"] = len(history.statement.payments) if history.statement else 0
+        counts["archive_exports"] = len(history.archive_tips)
+    if history.run.has_upgrade:
+        counts["stop_approvals"] = sum(item.http_status == 200 for item in history.stop_advice)
+    return counts
 
 
 def check_run(analysis: Analysis) -> Iterator[str]:

@@ -45,7 +45,7 @@ def check_retirement(analysis: Analysis) -> Iterator[str]:
     """A leaving node is killed once it says `may_stop`, so `inclusion` checks its payments."""
     sets = analysis.run.validator_sets
     for sample in (*analysis.history.samples, *analysis.history.stop_samples):
-        if not sample.status or not sample.may_stop():
+        if not sample.status or not sample.may_stop() or sample.node not in analysis.nodes:
             continue
         epoch = sample.status.finalized.epoch
         stakes = [item.node_stakes[sample.node] for item in sets[: epoch + 1]]

@@ -31,7 +31,7 @@ def list_expiry_claims(analysis: Analysis) -> Iterator[ExpiryClaim]:
 
 def index_tip_reads(analysis: Analysis) -> list[list[tuple[int, int]]]:
     """Return for each node the send times of its balance reads, each with the slot of its tip."""
-    reads: list[list[tuple[int, int]]] = [[] for _ in analysis.nodes]
+    reads: list[list[tuple[int, int]]] = [[] for _ in analysis.samples]
     for query in analysis.history.queries:
         if query.route == "account" and query.answer.height in analysis.chain:
             reads[query.node].append((query.sent_ms, analysis.chain[query.answer.height].slot))

@@ -66,7 +66,7 @@ def measure_network_lags(analysis: Analysis) -> Iterator[tuple[Sample, int]]:
     memberships = [find_memberships(analysis.segments, node) for node in analysis.nodes]
     block_slot = checkpoint_slot = 0
     for sample in sorted(analysis.history.samples, key=lambda sample: sample.answered_ms):
-        if not sample.status:
+        if not sample.status or sample.node not in analysis.nodes:
             continue
         block_slot = max(block_slot, sample.status.finalized.slot)
         checkpoint_slot = max(checkpoint_slot, sample.status.finalized.checkpoint_slot)

@@ -27,7 +27,7 @@ def compute_memory_limit(analysis: Analysis) -> int:
     block_size = max((block.payment_count for block in analysis.chain.values()), default=0)
     id_count = count_peak_unexpired_ids(analysis)
     account_count = run.wallet_count + sum(
-        account.startswith(NEW_ACCOUNT_PREFIX) for account in analysis.replay.balance_changes
+        account.startswith(NEW_ACCOUNT_PREFIX) for account in analysis.ledger.balances.changes
     )
     state_bytes = 55 * account_count + 45 * id_count
     terms = {

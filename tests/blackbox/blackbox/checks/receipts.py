@@ -8,9 +8,36 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ..analysis import Analysis
+from ..ledger import Outcome, get_reported_outcome
 from ..payments import compute_merkle_root, fold_branch, hash_leaf
-from ..records import EPOCH_SHIFT, AuditVote, Block, FinalityProof, Handover, Header, Receipt, Vote
+from ..records import (
+    EPOCH_SHIFT,
+    AuditVote,
+    Block,
+    FinalityProof,
+    Handover,
+    Header,
+    Payment,
+    Receipt,
+    Vote,
+)
 from .signatures import find_finalized_checkpoints, get_vote
+
+OUTCOME_BYTES = {
+    "paid": 0,
+    "insufficient_funds": 1,
+    "frozen": 2,
+    "unauthorized": 3,
+    "lane_conflict": 4,
+}
+OPERATION_OUTCOME_BYTES = {"insufficient_funds": 64, "frozen": 128, "supply_overflow": 192}
+
+
+def encode_outcome(outcome: Outcome) -> int:
+    """An invalid outcome gives 63, which no valid one has."""
+    if outcome.operation_index is None or outcome.code not in OPERATION_OUTCOME_BYTES:
+        return OUTCOME_BYTES.get(outcome.code, 63)
+    return OPERATION_OUTCOME_BYTES[outcome.code] + outcome.operation_index
 
 
 def decode_signers(bitfield: str) -> set[int]:
@@ -33,7 +60,8 @@ class ReceiptVerifier:
                 self.audited_signers[get_vote(entry)].update(entry.validators)
 
     def find_defect(self, receipt: Receipt) -> str | None:
-        if (receipt.version, receipt.chain_id) != (1, self.analysis.run.chain_id):
+        version = 2 if receipt.id in self.analysis.entries else 1
+        if (receipt.version, receipt.chain_id) != (version, self.analysis.run.chain_id):
             return f"has version {receipt.version} and chain_id {receipt.chain_id}"
         if self.analysis.find_payment(receipt.id) != receipt.payment:
             return "differs from the submitted payment"
@@ -61,25 +89,28 @@ class ReceiptVerifier:
         fields = (header.slot, header.parent_root, header.payment_count)
         return not block or fields == (block.slot, block.parent_root, self._count_leaves(block))
 
+    def _hash_leaf(self, entry_id: str, payment: Payment, outcome: Outcome) -> bytes:
+        return hash_leaf(payment, encode_outcome(outcome), entry_id in self.analysis.entries)
+
     def _compute_payments_root(self, block: Block) -> bytes:
         if block.height not in self.payments_roots:
             leaves = [
-                hash_leaf(payment, entry.status == "finalized")
-                for entry in block.payments
-                if (payment := self.analysis.find_payment(entry.id))
+                self._hash_leaf(entry_id, payment, get_reported_outcome(entry))
+                for entry_id, entry in self.analysis.list_block_entries(block.height)
+                if (payment := self.analysis.find_payment(entry_id))
             ]
             self.payments_roots[block.height] = compute_merkle_root(leaves)
         return self.payments_roots[block.height]
 
     def _find_inclusion_defect(self, receipt: Receipt) -> str | None:
         block, entry = self.analysis.inclusions[receipt.id]
-        is_paid = entry.status == "finalized"
-        if receipt.outcome != ("paid" if is_paid else "insufficient_funds"):
-            return f"has outcome {receipt.outcome} for a {entry.status} payment"
+        outcome = get_reported_outcome(entry)
+        if (receipt.outcome, receipt.operation_index) != outcome:
+            return f"has outcome {receipt.outcome}, but its block has {outcome}"
         root = self._compute_payments_root(block)
         if receipt.headers[0].payments_root != root.hex():
             return f"has a payments_root that differs from that of height {block.height}"
-        leaf = hash_leaf(receipt.payment, is_paid)
+        leaf = self._hash_leaf(receipt.id, receipt.payment, outcome)
         leaf_count = self._count_leaves(block)
         if fold_branch(leaf, receipt.payment_index, leaf_count, receipt.merkle_branch) != root:
             return "has a merkle_branch that does not give payments_root"

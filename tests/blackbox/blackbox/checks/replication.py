@@ -19,7 +19,7 @@ def is_separated(fault: Fault, node: int, peer: int) -> bool:
 def check_replication(analysis: Analysis) -> Iterator[str]:
     kinds = {"partition", "pause", *RESTART_KINDS}
     faults = [fault for fault in analysis.history.faults if fault.kind in kinds]
-    isolations: list[list[Interval]] = [[] for _ in analysis.nodes]
+    isolations: list[list[Interval]] = [[] for _ in analysis.samples]
     for start_ms, end_ms, _ in analysis.segments:
         active = [fault for fault in faults if fault.start_ms <= start_ms < fault.end_ms]
         for node in analysis.nodes:

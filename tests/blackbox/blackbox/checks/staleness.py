@@ -10,11 +10,13 @@ from .answers import describe_query
 from .expiry import PUBLICATION_DELAY_MS
 from .liveness import MAX_LAG_SLOTS
 
+TIP_READS = {("account", 200), ("lane", 200), ("supply", 200), ("block", 404)}
+
 
 def list_tip_claims(analysis: Analysis) -> Iterator[Query | Attempt]:
     """Yield the answers that a later finalized block can contradict."""
     for query in analysis.history.queries:
-        is_tip_read = (query.route, query.http_status) in (("account", 200), ("block", 404))
+        is_tip_read = (query.route, query.http_status) in TIP_READS
         if is_tip_read or query.answer.status in ("pending", "unknown"):
             yield query
     for submission in analysis.history.submissions:

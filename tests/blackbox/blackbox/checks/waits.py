@@ -17,7 +17,11 @@ def measure_isolation_ms(analysis: Analysis, query: Query) -> int:
     durations_ms = [0]
     for fault in analysis.history.faults:
         span = Interval(max(fault.start_ms, query.sent_ms), min(fault.end_ms, query.answered_ms))
-        if fault.kind != "partition" or span.end_ms <= span.start_ms:
+        if (
+            fault.kind != "partition"
+            or query.node not in analysis.nodes
+            or span.end_ms <= span.start_ms
+        ):
             continue
         is_target = query.node in fault.nodes
         side = [node for node in analysis.nodes if (node in fault.nodes) == is_target]
