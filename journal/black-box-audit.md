@@ -93,3 +93,31 @@ the hosts fetch the run's keys from the client and upload their records, without
 ```sh
 tests/blackbox/run.sh --seed 1234 --hosts a b c --client d:16300
 ```
+
+## Transactions, followers and upgrades
+
+The manual gained promises 32 to 40. Again the checker was extended from the manual, `/openapi.json` and the
+published test vectors, without reading the Rust code. Four options add to the workload above. The run in CI uses none,
+and schedules without them are unchanged (compared for 40 seeds).
+
+- **`--transactions`.** One split for every 100 payments, of 2 to 4 transfers and sometimes 62. Beside them, closed-loop
+  clients race on purpose, each at a random node or follower: two payers on each of eight payroll lanes; three
+  splits of which a balance covers one; three accounts that replace their signers while the outgoing keys and the account's own
+  key pay; an issuer with a rival burn, a seizure, an overflow and an impostor; and a freeze that
+  toggles under payments from and to its account. The first change of the set names the issuer.
+- **`--followers`.** One follows three nodes, a second only the first, and a third the second and a node. Each is killed,
+  paused or wiped about once in 45 s. They get the nodes' reads, streams and waits, and continue one archive in turn every 20 s.
+- **`--previous-binary`.** Genesis has version 5. Each node gets SIGTERM and the tested binary, at equal
+  intervals over nine tenths of the run, and an extra change activates version 6. `/health/stop` of a random node is read every second.
+- **`--discovery`.** Each node advertises its address, and lists only seeds that hold just over a third of stake.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where in its block is a transaction without a listed row, such as a freeze or an unauthorized one? | At the `payment_index` of its receipt. The block's Merkle root and `payment_count` then confirm the whole order. | A workload whose outcomes do not depend on that order, which would exclude the races that matter. |
+| How do the old checks cover transactions? | A submission's `payment` is the transaction's header entry, so statuses, expiry, inclusion and replication apply unchanged. | A second set of checks. |
+| When is a node upgraded? | On a schedule from the seed, around which the other faults stay below a third. A larger node's restart counts as an outage. | When `/health/stop` passes, as the runbook says. Under constant faults 16 nodes would not finish in a run, and a seed would not determine the schedule. |
+| When is version 6 activated? | Early, while both binaries run, because both have it. | After the last upgrade, which leaves no time for transactions. No pair of releases exists yet in which only one has a version and both connect, so R21 and exit code 5 are not checked here. |
+| Is a follower's fault a fault of the network? | No, it is recorded apart. | One list: any fault exempts payments that expire near it, which would have loosened `inclusion`. |
+
+The model of the ledger replaced the replay of plain payments, and is stricter for them too: it compares `decline_code`.
+No existing check was loosened, except that the reference queue of `inclusion` now counts the entries of transactions, as block limits do.
