@@ -10,17 +10,6 @@ use crate::key_hash::KeyHash;
 use crate::prepared::PreparedPayment;
 use crate::threads;
 
-/// [`ParentState::is_includable`] for each of `candidates`, on all threads, and the hash of each id.
-pub(crate) fn mark_includable(
-    parent: &ParentState,
-    slot: Slot,
-    candidates: &[&PreparedPayment],
-) -> (Vec<bool>, Vec<KeyHash>) {
-    let (transfers, hashes, _) =
-        threads::run_work(candidates.len(), || check_candidates(parent, slot, candidates));
-    (transfers.iter().map(|transfer| transfer.amount > 0).collect(), hashes)
-}
-
 /// The ids of groups of candidates, and the set of those that were added to a block.
 pub struct CandidateIds<'a> {
     candidates: Vec<&'a PreparedPayment>,
@@ -46,9 +35,12 @@ impl<'a> CandidateIds<'a> {
             end += group.len();
             end - group.len()..end
         }));
-        let (is_includable, hashes) = mark_includable(parent, slot, &candidates);
-        let added = FlatIndex::with_capacity(max_count.min(candidates.len()));
-        Self { candidates, hashes, is_includable, groups, added, added_count: 0 }
+        threads::run_work(candidates.len(), || {
+            let (transfers, hashes, _) = check_candidates(parent, slot, &candidates);
+            let is_includable = transfers.iter().map(|transfer| transfer.amount > 0).collect();
+            let added = FlatIndex::with_capacity(max_count.min(candidates.len()));
+            Self { candidates, hashes, is_includable, groups, added, added_count: 0 }
+        })
     }
 
     /// The number of payments of the group at `group_index` that the parent state allows.

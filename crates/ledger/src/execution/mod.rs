@@ -19,7 +19,6 @@ use rayon::prelude::*;
 use slotfin_types::{Block, BlockHeader, Change, Outcome, SignedChange, Slot};
 
 pub use candidate_ids::CandidateIds;
-pub(crate) use candidate_ids::mark_includable;
 pub(crate) use parent_state::ParentState;
 use selection::Selection;
 use transactions::{BlockState, decode_candidates};
