@@ -3,7 +3,9 @@
 //! The caller sends the requests and checks the answers. Failures are remembered across items, so
 //! a silent or lying peer costs one timeout and is then asked last.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use crate::{NodeIndex, UnixMs};
 
@@ -62,22 +64,47 @@ struct Holder {
     is_awaited: bool,
 }
 
+/// An item of a [`RequestScheduler`].
 #[derive(Debug)]
-struct Item {
+pub struct MissingItem<V> {
+    /// What the caller records about the item.
+    pub value: V,
     /// In the order in which they were added, which is the order of preference.
     holders: Vec<Holder>,
     attempt_count: u32,
     due_time: UnixMs,
 }
 
-/// The open requests for items of type `K`. The caller bounds their number.
+impl<V> MissingItem<V> {
+    /// See [`RequestScheduler::add_holder`].
+    pub fn add_holder(&mut self, peer: NodeIndex, due_time: UnixMs) {
+        if self.attempt_count == 0 {
+            self.due_time = self.due_time.min(due_time);
+        }
+        if self.holders.iter().all(|holder| holder.peer != peer) {
+            self.holders.push(Holder { peer, request_count: 0, is_awaited: false });
+        }
+    }
+
+    /// Whether any peer was asked for the item.
+    pub fn is_requested(&self) -> bool {
+        self.attempt_count > 0
+    }
+
+    /// Whether `peer` was asked for the item.
+    pub fn is_requested_from(&self, peer: NodeIndex) -> bool {
+        self.holders.iter().any(|holder| holder.peer == peer && holder.request_count > 0)
+    }
+}
+
+/// The open requests for items with keys of type `K`. The caller bounds their number.
 #[derive(Debug)]
-pub struct RequestScheduler<K> {
-    items: BTreeMap<K, Item>,
+pub struct RequestScheduler<K, V = ()> {
+    items: BTreeMap<K, MissingItem<V>>,
     penalties: PeerPenalties,
 }
 
-impl<K> Default for RequestScheduler<K> {
+impl<K, V> Default for RequestScheduler<K, V> {
     fn default() -> Self {
         Self { items: BTreeMap::new(), penalties: PeerPenalties::default() }
     }
@@ -87,14 +114,38 @@ impl<K: Ord + Clone> RequestScheduler<K> {
     /// Records that `peer` holds the missing item `key`. The first attempt is made at the earliest
     /// `due_time` of its holders.
     pub fn add_holder(&mut self, key: K, peer: NodeIndex, due_time: UnixMs) {
-        let item =
-            self.items.entry(key).or_insert(Item { holders: vec![], attempt_count: 0, due_time });
-        if item.attempt_count == 0 {
-            item.due_time = item.due_time.min(due_time);
+        if let Some(item) = self.get_or_insert_item(key, || Some(())) {
+            item.add_holder(peer, due_time);
         }
-        if item.holders.iter().all(|holder| holder.peer != peer) {
-            item.holders.push(Holder { peer, request_count: 0, is_awaited: false });
-        }
+    }
+}
+
+impl<K: Ord + Clone, V> RequestScheduler<K, V> {
+    /// The keys of the missing items, in ascending order.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &K> {
+        self.items.keys()
+    }
+
+    /// The item `key`, if it is missing.
+    pub fn get_item(&self, key: &K) -> Option<&MissingItem<V>> {
+        self.items.get(key)
+    }
+
+    /// The item `key`. If it is new, it is added without holders, unless `create_value` returns `None`.
+    pub fn get_or_insert_item(
+        &mut self,
+        key: K,
+        create_value: impl FnOnce() -> Option<V>,
+    ) -> Option<&mut MissingItem<V>> {
+        Some(match self.items.entry(key) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(MissingItem {
+                value: create_value()?,
+                holders: Vec::new(),
+                attempt_count: 0,
+                due_time: UnixMs::MAX,
+            }),
+        })
     }
 
     /// The number of missing items.
@@ -104,16 +155,16 @@ impl<K: Ord + Clone> RequestScheduler<K> {
 
     /// Whether `key` is missing, and `peer` was asked for it.
     pub fn is_requested_from(&self, key: &K, peer: NodeIndex) -> bool {
-        let was_asked = |holder: &Holder| holder.peer == peer && holder.request_count > 0;
-        self.items.get(key).is_some_and(|item| item.holders.iter().any(was_asked))
+        self.items.get(key).is_some_and(|item| item.is_requested_from(peer))
     }
 
-    /// Removes `key`, which `peer` has delivered.
-    pub fn complete_item(&mut self, key: &K, peer: NodeIndex) {
-        if self.is_requested_from(key, peer) {
+    /// Removes `key`, which `peer` has delivered, and returns its value.
+    pub fn complete_item(&mut self, key: &K, peer: NodeIndex) -> Option<V> {
+        let item = self.items.remove(key)?;
+        if item.is_requested_from(peer) {
             self.penalties.record_success(peer);
         }
-        self.items.remove(key);
+        Some(item.value)
     }
 
     /// Removes `peer` as a holder of `key` after a refusal or a wrong answer. The next attempt is
@@ -129,7 +180,12 @@ impl<K: Ord + Clone> RequestScheduler<K> {
 
     /// Removes the items that are no longer needed.
     pub fn retain_items(&mut self, mut is_needed: impl FnMut(&K) -> bool) {
-        self.items.retain(|key, _| is_needed(key));
+        self.retain_values(|key, _| is_needed(key));
+    }
+
+    /// Like [`Self::retain_items`], with each item's value. It visits them in the order of their keys.
+    pub fn retain_values(&mut self, mut is_needed: impl FnMut(&K, &V) -> bool) {
+        self.items.retain(|key, item| is_needed(key, &item.value));
     }
 
     /// Returns the requests to send at `now`, in the order of their keys.
@@ -141,9 +197,14 @@ impl<K: Ord + Clone> RequestScheduler<K> {
         &mut self,
         now: UnixMs,
         policy: &RetryPolicy,
-        admit_request: impl FnMut(&K, NodeIndex) -> bool,
+        mut admit_request: impl FnMut(&K, NodeIndex) -> bool,
     ) -> Vec<(K, NodeIndex)> {
-        self.poll_selected_requests(now, policy, |_| true, admit_request)
+        self.poll_selected_requests(
+            now,
+            policy,
+            |_, _| true,
+            |key, _, peer| admit_request(key, peer),
+        )
     }
 
     /// Like [`Self::poll_requests`], but ranks no holders of an item unless `is_selected` holds.
@@ -151,10 +212,10 @@ impl<K: Ord + Clone> RequestScheduler<K> {
         &mut self,
         now: UnixMs,
         policy: &RetryPolicy,
-        is_selected: impl Fn(&K) -> bool,
-        mut admit_request: impl FnMut(&K, NodeIndex) -> bool,
+        is_selected: impl Fn(&K, &V) -> bool,
+        mut admit_request: impl FnMut(&K, &V, NodeIndex) -> bool,
     ) -> Vec<(K, NodeIndex)> {
-        let mut requests = Vec::new();
+        let (mut requests, mut candidates) = (Vec::new(), BinaryHeap::new());
         for (key, item) in &mut self.items {
             if item.attempt_count > 0 {
                 // The clock may have stepped back.
@@ -167,18 +228,26 @@ impl<K: Ord + Clone> RequestScheduler<K> {
                 holder.is_awaited = false;
                 self.penalties.record_failure(now, holder.peer);
             }
-            if !is_selected(key) {
+            if !is_selected(key, &item.value) {
                 continue;
             }
-            let mut candidates: Vec<_> = item.holders.iter_mut().collect();
-            candidates.sort_by_cached_key(|holder| {
-                (holder.request_count, self.penalties.is_penalized(now, holder.peer))
-            });
+            // An item may have hundreds of holders, so a penalty is looked up only for the best one.
+            candidates.clear();
+            let holders = item.holders.iter().enumerate();
+            candidates.extend(
+                holders.map(|(index, holder)| Reverse((holder.request_count, false, index))),
+            );
             let earlier_count = requests.len();
-            let admitted = candidates.into_iter().filter(|holder| admit_request(key, holder.peer));
-            for holder in admitted.take(policy.get_fanout(item.attempt_count)) {
-                (holder.request_count, holder.is_awaited) = (holder.request_count + 1, true);
-                requests.push((key.clone(), holder.peer));
+            while requests.len() - earlier_count < policy.get_fanout(item.attempt_count)
+                && let Some(Reverse((request_count, is_penalized, index))) = candidates.pop()
+            {
+                let holder = &mut item.holders[index];
+                if !is_penalized && self.penalties.is_penalized(now, holder.peer) {
+                    candidates.push(Reverse((request_count, true, index)));
+                } else if admit_request(key, &item.value, holder.peer) {
+                    (holder.request_count, holder.is_awaited) = (request_count + 1, true);
+                    requests.push((key.clone(), holder.peer));
+                }
             }
             if requests.len() > earlier_count {
                 item.due_time = now + policy.get_timeout_ms(item.attempt_count);
