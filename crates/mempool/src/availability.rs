@@ -212,10 +212,16 @@ impl AvailabilityTracker {
         }
     }
 
-    /// Whether most nodes hold the batch, or no peer has reported anything. Silence says nothing
-    /// about a peer's old batch: peers also fall silent while all that they hold is proposed.
-    pub fn is_widely_held(&self, uptime_ms: u64, status: &BatchStatus, is_own: bool) -> bool {
-        matches!(status.availability, Availability::Majority | Availability::Quorum(_)) || {
+    /// Whether most nodes hold a batch with `availability`, or no peer has reported anything. Silence says
+    /// nothing about a peer's old batch: peers also fall silent while all that they hold is proposed.
+    pub fn is_widely_held(
+        &self,
+        uptime_ms: u64,
+        status: &BatchStatus,
+        availability: Availability,
+        is_own: bool,
+    ) -> bool {
+        matches!(availability, Availability::Majority | Availability::Quorum(_)) || {
             let poll = self.poll_reporters(uptime_ms, status);
             let is_new =
                 uptime_ms < status.arrival_ms + self.spec.clock.timing.batch_broadcast_timeout_ms();

@@ -65,6 +65,10 @@ pub(crate) struct BatchRun<'a> {
 }
 
 impl BatchRun<'_> {
+    pub fn is_settled(&self) -> bool {
+        self.run.settled_counts.is_some()
+    }
+
     pub fn get_range(&self) -> BatchRange {
         self.run.range
     }
@@ -235,41 +239,38 @@ impl BatchTable {
         runs.map(|run| &self.entries[run.last_index].batch)
     }
 
-    /// Settles the batches for which `is_settled` holds, unless they share their position.
-    pub fn settle_batches(&mut self, is_settled: impl Fn(&Batch) -> bool) {
+    /// Settles those of the ascending `names` for which `is_settled` holds, unless they share their position.
+    pub fn settle_batches(&mut self, names: &[BatchName], is_settled: impl Fn(&Batch) -> bool) {
         self.update_runs();
-        let entries = &mut self.entries;
-        for OriginBatches { runs, .. } in self.origins.values_mut() {
-            let mut has_changed = false;
-            for index in 0..runs.len() {
-                let (run, entry) = (&runs[index], &mut entries[runs[index].last_index]);
-                let shares_position = |other_index: usize| {
-                    runs.get(other_index).is_some_and(|other| other.range.last == run.range.last)
+        for names in names.chunk_by(|left, right| left.position.origin == right.position.origin) {
+            let runs = &mut self.origins.get_or_insert_default(names[0].position.origin).runs;
+            for name in names {
+                let index = runs.partition_point(|run| run.range.last < name.position);
+                let is_at_position = |index: usize| {
+                    runs.get(index).is_some_and(|run| run.range.last == name.position)
                 };
-                if run.settled_counts.is_none()
-                    && is_settled(&entry.batch)
-                    && !shares_position(index.wrapping_sub(1))
-                    && !shares_position(index + 1)
-                {
-                    runs[index].settled_counts = Some(RunCounts::from_batch(&entry.batch));
-                    (entry.was_settled, has_changed) = (true, true);
+                if !is_at_position(index) || is_at_position(index + 1) {
+                    continue;
+                }
+                let entry = &mut self.entries[runs[index].last_index];
+                if is_settled(&entry.batch) {
+                    runs[index].settled_counts.get_or_insert(RunCounts::from_batch(&entry.batch));
+                    entry.was_settled = true;
                 }
             }
-            if has_changed {
-                runs.dedup_by(|later, earlier| join_runs(entries, earlier, later).is_some());
-            }
+            runs.dedup_by(|later, earlier| join_runs(&self.entries, earlier, later).is_some());
         }
     }
 
     /// Like [`BatchRange::resolve`], but returns only the part that ends with a missing batch, and
-    /// passes the unsettled batches of `range` to `visit_batch`, last first.
+    /// passes the unsettled batches of `range` to `visit_batch`, last first, as [`Self::get_batch_mut`] does.
     pub fn resolve_unsettled(
-        &self,
+        &mut self,
         mut range: BatchRange,
-        mut visit_batch: impl FnMut(&Batch),
+        mut visit_batch: impl FnMut(&mut Batch),
     ) -> Option<BatchRange> {
+        self.update_runs();
         let Some(batches) = self.origins.get(range.last.origin) else { return Some(range) };
-        debug_assert!(!batches.is_outdated, "`update_runs` must precede a pass");
         let end = batches.runs.partition_point(|run| run.range.get_first() <= range.last);
         for run in batches.runs[..end].iter().rev() {
             let first = run.range.get_first();
@@ -283,7 +284,7 @@ impl BatchTable {
             };
             if has_last {
                 if run.settled_counts.is_none() {
-                    visit_batch(&self.entries[run.last_index].batch);
+                    visit_batch(&mut self.entries[run.last_index].batch);
                 }
                 let held_count = range.last.sequence - first.sequence + 1;
                 let extra_count = u64::from(range.extra_count).checked_sub(held_count)? as u16;

@@ -80,10 +80,6 @@ impl<K: NodeKey, V> NodeMap<K, V> {
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.iter().map(|(_, value)| value)
     }
-
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
-        self.table.iter_mut().flatten().map(|(_, value)| value).chain(self.overflow.values_mut())
-    }
 }
 
 #[cfg(test)]

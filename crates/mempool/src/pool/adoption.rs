@@ -125,6 +125,9 @@ impl Pool {
                 self.copy_units(units.values().map(Vec::as_slice).collect());
             }
         }
+        if self.store.pinned_count() == 0 {
+            return;
+        }
         self.store.update_runs();
         let overdue = self.store.iter_unsettled().filter(|batch| {
             batch.grant.is_some_and(|grant| {

@@ -19,12 +19,16 @@ impl Pool {
     }
 
     pub(super) fn hand_over_batches(&mut self) {
-        if self.retirement.is_some_and(|retirement| retirement.may_stop) {
+        if self.retirement.is_some_and(|retirement| retirement.may_stop)
+            || !(self.is_retired() || self.has_replaced_origins)
+        {
             return;
         }
         let (is_retired, anchor_height) = (self.is_retired(), self.spec.get_anchor_header().height);
         let height = self.finality.get_scanned_height().unwrap_or(anchor_height);
         self.store.update_runs();
+        self.has_replaced_origins =
+            self.store.iter_unsettled().any(|batch| batch.status.has_replaced_origin);
         let remaining = Vec::from_iter(self.store.iter_unsettled().filter(
             |batch @ Batch { status, .. }| {
                 (is_retired || status.has_replaced_origin)
