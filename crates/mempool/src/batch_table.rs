@@ -312,3 +312,102 @@ fn join_runs(entries: &Slab<Box<Entry>>, earlier: &mut Run, later: &Run) -> Opti
     *counts += later_counts;
     Some(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use parking_lot::RwLock;
+    use rand::{Rng as _, SeedableRng as _};
+    use rand_chacha::ChaCha8Rng;
+    use slotfin_ledger::create_hasher;
+    use slotfin_types::Slot;
+
+    use super::*;
+    use crate::memory::{MemoryQuota, Owner};
+    use crate::payment_index::PaymentIndex;
+    use crate::store::{BatchStatus, BatchStore, SealedBatch};
+    use crate::wire::{BatchHeader, BatchSeal, Position};
+
+    fn create_store() -> BatchStore {
+        let hasher = create_hasher(&[0; 32]);
+        let index = Arc::new(RwLock::new(PaymentIndex::new(hasher.clone())));
+        BatchStore::new(NodeIndex(0), index, MemoryQuota::new(None, 1_024), hasher)
+    }
+
+    /// The batches of one `version` and one origin form a chain.
+    fn create_name(origin: u32, sequence: u64, version: u8) -> BatchName {
+        let id = BatchId((u128::from(sequence) << 8 | u128::from(version)).to_le_bytes());
+        BatchName { position: Position { origin: NodeIndex(origin), sequence }, id }
+    }
+
+    fn insert_batch(store: &mut BatchStore, name @ BatchName { position, id }: BatchName) {
+        let previous_id = create_name(0, position.sequence - 1, name.id.0[0]).id;
+        let header = BatchHeader { position, previous_id, nonce: 0 };
+        let seal = BatchSeal { header, id, signature: [0; 64] };
+        let contents = Arc::new(SealedBatch { seal, payments: Vec::new() });
+        store.insert_batch(contents, Owner::Node(position.origin), 1, BatchStatus::default());
+    }
+
+    fn list_names<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> Vec<BatchName> {
+        batches.into_iter().map(Batch::get_name).collect()
+    }
+
+    #[test]
+    fn a_settled_backlog_is_one_run_for_each_origin_and_proposed_slot() {
+        let mut store = create_store();
+        for (origin, sequence) in (1..=500).flat_map(|sequence| [(1, sequence), (2, sequence)]) {
+            insert_batch(&mut store, create_name(origin, sequence, 0));
+        }
+        (1..=100).for_each(|sequence| store.mark_proposed(create_name(2, sequence, 0), Slot(1)));
+        store.settle_batches(&list_names(store.iter_batches()), |_| true);
+        let counts = store.iter_runs().map(|run| run.get_counts().pending_count);
+        assert_eq!(Vec::from_iter(counts), [500, 100, 400]);
+        assert_eq!(store.iter_unsettled().count(), 0);
+    }
+
+    #[test]
+    fn runs_agree_with_the_single_batches_after_random_changes() {
+        let (mut store, mut rng) = (create_store(), ChaCha8Rng::seed_from_u64(1));
+        for _ in 0..10_000 {
+            let mut draw_name = || {
+                let version = u8::from(rng.random_ratio(1, 8));
+                create_name(rng.random_range(1..3), rng.random_range(1..16), version)
+            };
+            let (name, last) = (draw_name(), draw_name());
+            match rng.random_range(0..12) {
+                0..3 => insert_batch(&mut store, name),
+                3 => store.remove_batch(name),
+                4..7 => store.remove_batch(create_name(
+                    name.position.origin.0,
+                    name.position.sequence,
+                    1,
+                )),
+                7 => store.mark_proposed(name, Slot(1)),
+                8 => store.set_scan_result(name, rng.random_range(1..4), false),
+                _ => store.settle_batches(&list_names(store.iter_batches()), |batch| {
+                    batch.get_name() != name
+                }),
+            }
+            store.update_runs();
+            let mut names = Vec::new();
+            for run in store.iter_runs() {
+                let (batches, remainder) = store.resolve_range(run.get_range());
+                let pending_count: usize = batches.iter().map(|batch| batch.pending_count).sum();
+                assert_eq!((pending_count, remainder), (run.get_counts().pending_count, None));
+                assert!(batches.iter().all(|batch| batch.proposed_slot == run.last.proposed_slot));
+                names.extend(list_names(batches.into_iter().rev()));
+            }
+            assert_eq!(names, list_names(store.iter_batches()));
+
+            let extra_count = rng.random_range(0..16);
+            let range = BatchRange { last: last.position, last_id: last.id, extra_count };
+            let (batches, expected_remainder) = store.resolve_range(range);
+            let (mut expected_names, mut names) = (list_names(batches), Vec::new());
+            expected_names
+                .retain(|name| store.iter_unsettled().any(|batch| batch.get_name() == *name));
+            let remainder = store.resolve_unsettled(range, |batch| names.push(batch.get_name()));
+            assert_eq!((names, remainder), (expected_names, expected_remainder));
+        }
+    }
+}
