@@ -27,6 +27,10 @@ const MIN_QUEUE_DELAY_MS: u64 = 25;
 const MIN_QUEUED_PROBE_COUNT: u32 = 3;
 /// This many probes in a row without a queue end a sample.
 const MAX_PROMPT_PROBE_COUNT: u32 = 2;
+/// A marker that is released within this time of bulk data may wait behind that data.
+const BULK_QUEUE_MS: u64 = 1_000;
+/// Sockets that are blocked for this time without a bound suggest that the probes miss a queue.
+const MIN_UNEXPLAINED_BLOCKING_MS: u64 = 750;
 
 #[derive(Default)]
 struct Sample {
@@ -58,6 +62,12 @@ pub(crate) struct BackPressure {
     next_scan_ms: Option<u64>,
     /// The release time of the last queue probe that refuted a sample.
     no_queue_time_ms: Option<u64>,
+    last_bulk_ms: Option<u64>,
+    /// The peers whose first marker was released during the current run of bulk data. Their smallest
+    /// delay may include the link's queue, so that their probes show none.
+    biased_peers: BTreeSet<NodeIndex>,
+    /// Since when every scan has found blocked sockets.
+    blocking_start_ms: Option<u64>,
 }
 
 impl Default for BackPressure {
@@ -67,6 +77,9 @@ impl Default for BackPressure {
             sample: None,
             next_scan_ms: None,
             no_queue_time_ms: None,
+            last_bulk_ms: None,
+            biased_peers: BTreeSet::new(),
+            blocking_start_ms: None,
         }
     }
 }
@@ -85,9 +98,36 @@ impl BackPressure {
     /// Records that `peer` was released enough bytes to load the link.
     pub fn record_bulk_permit(&mut self, now_ms: u64, peer: NodeIndex) {
         self.next_scan_ms.get_or_insert(now_ms + SCAN_PERIOD_MS);
+        if !self.may_queue(now_ms) {
+            self.biased_peers.clear();
+        }
+        self.last_bulk_ms = Some(now_ms);
         if let Some(sample) = &mut self.sample {
             sample.recipients.insert(peer);
         }
+    }
+
+    fn may_queue(&self, time_ms: u64) -> bool {
+        self.last_bulk_ms.is_some_and(|bulk_ms| time_ms < bulk_ms + BULK_QUEUE_MS)
+    }
+
+    /// Records that the first acknowledged marker of a session with `peer` was released at `time_ms`.
+    pub fn record_first_marker(&mut self, peer: NodeIndex, time_ms: u64) {
+        if self.may_queue(time_ms) {
+            self.biased_peers.insert(peer);
+        }
+    }
+
+    /// Returns true once if the link must drain, so that the delays to over a third of `sessions` are
+    /// measured without a queue. Otherwise a link that is full from their start is never detected.
+    pub fn poll_drain(&mut self, now_ms: u64, sessions: &Sessions) -> bool {
+        let is_due = 3 * self.biased_peers.len() > sessions.len()
+            && (self.blocking_start_ms)
+                .is_some_and(|start_ms| start_ms + MIN_UNEXPLAINED_BLOCKING_MS <= now_ms);
+        if is_due {
+            self.biased_peers.clear();
+        }
+        is_due
     }
 
     /// Records that a queue probe, which was released at `time_ms`, was delayed by `delay_ms`.
@@ -139,8 +179,10 @@ impl BackPressure {
             .map(|(peer, _)| *peer)
             .collect();
         if blocked_peers.len() < sessions.len().clamp(1, 2) {
+            self.blocking_start_ms = None;
             return None;
         }
+        self.blocking_start_ms.get_or_insert(now_ms);
         self.next_scan_ms = Some(now_ms + SCAN_PERIOD_MS);
         let Some(sample) = previous.filter(|sample| {
             3 * blocked_peers.len() >= 2 * sample.recipients.len()

@@ -30,6 +30,8 @@ const MAX_ROUND_TRIP_MS: u64 = 300;
 const SETTLING_MS: u64 = 500;
 /// A bound from blocked sockets includes their buffers, and so exceeds the rate by up to a quarter.
 const UPPER_BOUND_PERCENT: u64 = 80;
+/// The sockets of a slow link empty, and each peer is then sent a marker, within this time.
+const BASELINE_DRAIN_MS: u64 = 600;
 const MIN_REPORT_INTERVAL_MS: u64 = 1_000;
 
 pub(crate) struct Link {
@@ -81,6 +83,17 @@ impl Link {
             self.pacer.trim_rate(bytes_per_ms);
         }
         tracing::debug!(mbit_s = self.get_mbit_s(), "the sockets are blocked");
+    }
+
+    /// Holds back answers and batches for a moment, unless pacing already keeps the link's queue short.
+    pub fn drain_if_unmeasured(&mut self, now_ms: u64) {
+        let bytes_per_ms = self.pacer.bytes_per_ms();
+        if bytes_per_ms >= UNLIMITED_BYTES_PER_MS {
+            self.pacer.advance_time(now_ms);
+            let backlog = Backlog { total_bytes: BASELINE_DRAIN_MS * bytes_per_ms, vote_bytes: 0 };
+            self.pacer.reset_rate(bytes_per_ms, backlog);
+            tracing::debug!("draining the uplink to measure the delays without a queue");
+        }
     }
 
     /// See [`crate::Egress::poll_rate_change`].

@@ -12,23 +12,32 @@ use slotfin_types::{ChainSpec, Genesis, NodeIndex, PROOF_BYTES, Packet, Slot, To
 const NODE_COUNT: u32 = 9;
 const ROUND_TRIP_MS: u64 = 20;
 const START_MS: u64 = 100;
+const STATUS_PERIOD_MS: u64 = 100;
 /// 24 Mbit/s.
 const BYTES_PER_MS: u64 = 3_000;
 
-/// From `START_MS` on, node 0 sends for a second to sockets that accept `BYTES_PER_MS` together.
+/// In `times_ms`, node 0 sends to sockets that accept `BYTES_PER_MS` together.
 /// No marker of that data is acknowledged, so the sockets are the only evidence.
 struct Experiment {
+    times_ms: Range<u64>,
     recipients: Range<u32>,
+    is_answer: bool,
     /// The stake of each of nodes 5 to 8. The others have 100.
     last_stake: u64,
-    /// What the link's queue adds to small packets.
+    /// What the link's queue adds to small packets while a socket has data.
     queue_delay_ms: u64,
     /// The period in which the writers' threads run.
     timer_period_ms: u64,
 }
 
-const FULL_LINK: Experiment =
-    Experiment { recipients: 5..9, last_stake: 100, queue_delay_ms: 50, timer_period_ms: 1 };
+const FULL_LINK: Experiment = Experiment {
+    times_ms: START_MS..START_MS + 1_000,
+    recipients: 5..9,
+    is_answer: false,
+    last_stake: 100,
+    queue_delay_ms: 50,
+    timer_period_ms: 1,
+};
 
 fn push_packet(egress: &mut Egress, now_ms: u64, peers: Range<u32>, topic: Topic, size: usize) {
     let packet = Packet::new(topic, Slot(0), &now_ms).pad_to(size);
@@ -55,10 +64,15 @@ impl Experiment {
     fn measure_link(&self) -> (u32, u64) {
         let mut egress = self.create_egress();
         let (mut sockets, mut markers) = (BTreeMap::<ConnectionId, u64>::new(), VecDeque::new());
-        push_packet(&mut egress, 0, 1..NODE_COUNT, Topic::Control, 100);
-        for now_ms in 0..START_MS + 1_000 {
-            if now_ms == START_MS {
-                push_packet(&mut egress, now_ms, self.recipients.clone(), Topic::Partials, 4 << 20);
+        for now_ms in 0..self.times_ms.end {
+            if now_ms == self.times_ms.start {
+                let packet = Packet::new(Topic::Partials, Slot(0), &now_ms).pad_to(4 << 20);
+                let packet = Packet { is_answer: self.is_answer, ..packet };
+                let peers = self.recipients.clone().map(NodeIndex).collect();
+                egress.push_frame(now_ms, peers, Frame::new(packet, 4 << 20));
+            }
+            if now_ms % STATUS_PERIOD_MS == 1 {
+                push_packet(&mut egress, now_ms, 1..NODE_COUNT, Topic::Control, 100);
             }
             while let Some((_, peer, marker)) =
                 markers.pop_front_if(|it: &mut (u64, _, _)| it.0 <= now_ms)
@@ -75,7 +89,7 @@ impl Experiment {
                     continue;
                 }
                 egress.record_write(id, byte_count);
-                let delay_ms = if now_ms < START_MS { 0 } else { self.queue_delay_ms };
+                let delay_ms = self.queue_delay_ms * sockets.values().sum::<u64>().min(1);
                 let receive_time_ms = now_ms + delay_ms;
                 markers.extend(permit.marker_id.map(|marker_id| {
                     let marker = MarkerAcknowledgement { marker_id, receive_time_ms };
@@ -98,6 +112,14 @@ impl Experiment {
 fn sockets_that_are_blocked_behind_a_queue_lower_the_estimate_to_just_below_their_rate() {
     let (mbit_s, _) = FULL_LINK.measure_link();
     assert!((19..=22).contains(&mbit_s), "{mbit_s} Mbit/s");
+}
+
+/// The smallest delay to each peer includes the queue, until the node lets the link drain.
+#[test]
+fn a_link_that_is_full_from_the_start_of_its_sessions_is_measured() {
+    let experiment = Experiment { times_ms: 0..2_500, is_answer: true, ..FULL_LINK };
+    let (mbit_s, _) = experiment.measure_link();
+    assert!((19..=24).contains(&mbit_s), "{mbit_s} Mbit/s");
 }
 
 #[test]
