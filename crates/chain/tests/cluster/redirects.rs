@@ -67,7 +67,7 @@ fn nodes_serve_each_other_a_state_and_then_the_skipped_blocks() {
     for seed in 1..=3 {
         let ([finality_ms, history_ms], sent_bytes) = sync_from_one_holder(seed, 3, &[]);
         assert!(
-            finality_ms < 4_000 && history_ms < 7_000 && sent_bytes < 8_000_000,
+            finality_ms < 4_000 && history_ms < 6_000 && sent_bytes < 8_000_000,
             "{finality_ms} ms, {history_ms} ms, {sent_bytes} bytes"
         );
     }
