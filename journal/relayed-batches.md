@@ -59,6 +59,12 @@ A source whose packets exceed its share of 32,768 payments a second is verified 
 [stay within the rate](payments-yield-to-consensus.md) that protects consensus. A group also takes from the other queue, because with a strict priority a faulty proposer could stop all acknowledgements while a block is verified.
 In the test, a node of one busy core with a backlog of 7,600 payments completes a proposal within 150 ms. The simulator samples payments and has hardly any batches, so `stall-200-nodes.toml` shows no difference: a p99 of 7.56 s before and after.
 
+## On 1,000 real nodes
+
+One run of f70de08, which also has a cheaper pool, at 3,000 tx/s before the cut: these threads took **394 ms a slot instead of 622**, or 33 µs a payment, and the excess queue under 5 ms. That is twice the benchmark, on machines that lost
+a median of 10% of their time to their hosts. About two thirds of the profile are the library's arithmetic and its copies, and zebra is not among its first 25 functions. The intake log took 51 ms with 745 wake-ups, where 256 nodes had needed 112 and 2,148.
+The load generator fell behind in the burst, so the run shows neither 9,000 tx/s nor a late node with a backlog.
+
 ## 100,000 payments a second on 16 nodes
 
 The same benchmark with direct batches takes 7.7 to 8.4 µs a payment, of which the library has about four fifths. Groups of up to 1,024 payments instead of 512 took 7.1 to 7.7, and 2,048 no less. We kept 512: on one core
