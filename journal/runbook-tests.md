@@ -113,3 +113,84 @@ build with a173b08. Each exits with 0.
 Two of them are adapted copies. The original for the moved nodes still exits with 1, because it applies the runbook's former
 check. The original for operator keys passes only because `propose` no longer takes hex. The script for joining nodes ran
 unchanged on the debug build, and with 2 retries instead of 30 on the release build.
+
+## The manual of 0.2.0, with transactions and followers
+
+A second model-run pass, from `README.md` and `docs/` alone. No confirmed payment was lost, repeated or misreported. One fault
+showed: [a follower could deadlock at a new epoch](bug-follower-deadlocks-at-new-epoch.md).
+
+### Conditions
+
+Release builds as real processes on loopback: four or five nodes of two validators, the `reference` profile, and 200 wallets with Zipf
+traffic. Up to four networks shared four cores of an overloaded host, so no time is a benchmark. Each step waited only for a
+documented probe. Signals replaced `systemctl`, and a move changed the directory and the port or the loopback address.
+
+An independent client recorded each submission and terminal status, and read earlier statuses again at every running process
+throughout. At the end it compared all blocks and statuses on each unpruned node and follower, and about 400 balances with a replay.
+Each cell below is one run. "Mixed" means that each start drew 0ebc288 or the later build at random.
+
+### Slow links
+
+The kernel has no `netem`, so the nodes had devnet keys and a [fault file](../docs/network.md#fault-injection): uploads of 30 to
+50 Mbit/s, and 40 to 50 ms each way, without loss. Slots took 4 s. The times are from a node's start to `/health`.
+
+| Step | 0ebc288, 600 tx/s | 0ebc288, 2,000 tx/s | f70de08, 600 tx/s | Mixed with e080750, 600 tx/s |
+|---|--:|--:|--:|--:|
+| Restore from an updated backup | 3 s | 4 s | 7 s | 7 s |
+| Empty disk | 4 s | 9 s | 7 s | 8 s |
+| A copy with `mark-restored` | 3 s | 7 s | 4 s | 7 s |
+| Move with `data_dir` | 4 s | 3 s | 3 s | 3 s |
+| A node joins; then one leaves, and one rotates its keys while it runs | 8 s | 9 s | 9 s | 9 s |
+| Restore in epoch 3 from a backup of epoch 0 | 8 s | 8 s | 8 s | 7 s |
+| Move in epoch 3 without `data_dir` | 8 s | 10 s | 8 s | 8 s |
+| Payments, all finalized | 74,700 | 503,000 | 81,600 | 86,400 |
+| p99 until the client's poll saw finality | 6.2 s | 7.6 s | 6.7 s | 7.0 s |
+
+Every slot had a block. The histories were minutes long, so these runs say little about a long backfill.
+
+### Other procedures
+
+| Procedure | Conditions | Result |
+|---|---|---|
+| Two of four nodes move with no list edited; the stop check refuses a second stop; `key_command` for a node and for a change; a merchant at the follower of a follower; a rolling restart with a rollback halfway; activation of version 6 | 2 s slots, 50 tx/s, 0ebc288 | The first run found the deadlock. The second held: 24,075 payments, a block in every slot, and 25 orders seen once. |
+| In the same run: an archive written by two nodes and a follower; all nodes pruned to height 88 of 238; an old receipt and a wiped node from the archive over HTTP; `export-balances` from a node, a follower and a backup | `snapshot_interval_blocks = 32`, so that pruning starts early | The wiped node had all blocks. Each export equals the replay, and `slotfin genesis` accepts it. |
+| Both rows with a real upgrade from 0ebc288 to e080750, and back for two nodes | 100 tx/s | Held: 46,650 payments, a block in every slot |
+| Mint, burn, split, a 2-of-3 treasury with rival drafts and a rotation, freeze and recovery, a refund and one of three payrolls of 10,000 new accounts, whose commands get SIGKILL after up to 3 s and are repeated, the supply | 4 s slots, 50 tx/s, one node killed or paused at most times; 0ebc288 and f70de08 | Each took effect once, and the supply equals the issuer's statement and the sum of balances. The first payroll, before the faults, took 3.4 and 3.7 s; the second, with `--genesis`, 2.5 and 2.8 s. |
+| A chain of 353a9c9 is upgraded by the changelog, activates version 6, and restores a backup of 353a9c9 | 4 s slots, 50 tx/s; to 0ebc288 and to f70de08 | History and receipts stayed valid, and the old `pay --wait` works before and after. The old verifier refuses receipts after the activation, as the changelog says. Two slots had no block. |
+| All four nodes move and restart; a restore with only outdated addresses; an operator key; a lost node key; two disks lost and one `accept-checkpoint`; `restricted.csv` | 2 s slots, 20 tx/s; 0ebc288 and f70de08 | Held |
+
+### Exit codes under faults
+
+Nine wallets ran plain payments, splits, named payments, payrolls and mints in loops, with random subsets of the nodes and a follower,
+and with short timeouts. Named commands ran up to three times, and one recipient was frozen and unfrozen throughout. Meanwhile one or
+two nodes were paused, one or all were killed, disks were wiped or restored, and stake changed. The check: no row is paid twice,
+paid rows are a prefix, a split is atomic, exit code 0 means paid, and exit code 1 means that only the reported rows are paid.
+
+| Build | Faults and changes | Commands | Violations |
+|---|--:|--:|--:|
+| 0ebc288, two seeds | 35 | 2,275 | 0 |
+| Mixed with e080750 | 26 | 1,067 | 0 |
+| f70de08; mostly new recipients, and `verify-data` of both builds on every directory | 17 | 794 | 0 |
+| Mixed with f70de08; likewise | 20 | 765 | 0 |
+
+### The deadlock
+
+| Followers | Trigger | Stopped |
+|---|---|--:|
+| 0ebc288 | 20 changes, six followers | 1 of 120, with the stack of the first case |
+| 0ebc288 | The same without changes | 0 of 120 |
+| 0ebc288 | 10 changes with 512 validators | 0 of 60 |
+| f70de08 | 30 changes | 0 of 180 |
+| Each of the two | Empty followers start in epoch 1 | 0 of 180 |
+
+The guesses that more validators or a fresh start would make it frequent were wrong. At this rate, 0 of 180 does not prove the
+fix; the stacks show the cause.
+
+### Smaller findings
+
+- Once, at 0ebc288, a peer excluded a node that had just been moved, for an "invalid or withheld proof". The stop check of the next
+  node then passed only after 16 s.
+- `slotfin status` prints the node names of the `data_loss` diagnosis with backslashes before their quotes.
+- The manual did not say that `export-balances` writes addresses, not hex.
+
+Not tested: packet loss, systemd, TLS, the proxy, observers and the TypeScript client.
