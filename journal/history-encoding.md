@@ -31,6 +31,7 @@ Four rules make it safe, and each has a test in `crates/storage/tests/it/account
    another chain, or of a fork that operators abandoned, passes it.
 2. **A process names only entries that it has itself compared with its state and fsynced**, in both tables. No
    durable count has to be stored or trusted. The price is whole keys for the first moments after a start.
+   The keys of a loaded snapshot [became an exception](national-load.md#the-replay-and-the-key-tables).
 3. **A block names only accounts of its parent's state.** The first design let a backfilled block use any index of
    the newer state. That block then held no copy of the keys that it created, so a replay from genesis needed the tables.
    Worse, the recipient of a declined payment could get its index later, on a fork that was then reversed. The account count

@@ -75,7 +75,7 @@ The roofline of that start is the accounts file and the blocks, 296 MB, each rea
 
 A wrong or rewritten accounts file still fails the start, because no program can set the change time. Corruption without a write is now found after the start; it logs an error and fails the next one. A load from genesis verifies the hash as before. Hashing only in the background would need no stamp, but a node would then start with a wrong file. The first version opened the file for its metadata, which consumed a FIFO, and a process test hung.
 
-**The snapshot interval is unchanged.** Without the two serial phases, the slowest node would have started in about 15 s, or 24 s if it still read the accounts file from the disk. But the interval grows with the state, to over 20 million payments at 100 million wallets, twice what these nodes replayed. A bound by time costs more than the 40 bytes for each payment that snapshots may write, unless they become differences. After a start, a node also compares both key tables with its state, 7.2 GB here, during its catch-up.
+**The snapshot interval was left as it was,** and [bounded later](#the-replay-and-the-key-tables). Without the two serial phases, the slowest node would have started in about 15 s, or 24 s if it still read the accounts file from the disk. But the interval grows with the state, to over 20 million payments at 100 million wallets, twice what these nodes replayed. A bound by time costs more than the 40 bytes for each payment that snapshots may write, unless they become differences. After a start, a node also compares both key tables with its state, 7.2 GB here, during its catch-up.
 
 **Tests.** `a_start_does_not_read_the_keys_of_its_blocks_one_by_one`, and those in `crates/node/src/accounts_file.rs`.
 
@@ -104,7 +104,7 @@ A preemption only lengthens an execution, so the fastest of three was chosen. A 
 Ten blocks held 5.97 million payments, and about a million waited in the middle of the overload. So blocks set the rate, and admission followed them. The nodes' limits were then 354,000 to 763,000, against the 800,000 that the target needs. The means above are higher, because the slot before that sample was a slow one. Three things lowered them:
 
 1. **One slow execution,** as above. This is fixed.
-2. **Most proposers built slowly, probably because they had to select batches.** The three blocks of 719,000 to 899,000 were built at 0.2 to 0.4 µs for each payment, and the other seven at 0.6 to 0.85. If the candidates exceed a limit, `PoolPort::build_block` looks up every id and fills a hash set on one thread, without prefetching. Most of those proposals left after 300 ms, when backups build too. But one of the three fast blocks, of 762,615, was at its proposer's limit too, so the machines also differ. **Profile this next;** a fix changes no rule.
+2. **Most proposers built slowly, probably because they had to select batches.** The three blocks of 719,000 to 899,000 were built at 0.2 to 0.4 µs for each payment, and the other seven at 0.6 to 0.85. If the candidates exceed a limit, `PoolPort::build_block` looks up every id and fills a hash set on one thread, without prefetching. Most of those proposals left after 300 ms, when backups build too. But one of the three fast blocks, of 762,615, was at its proposer's limit too, so the machines also differ. This is [fixed below](#the-serial-phases-of-a-large-block).
 3. **A slow write.** Node 2 proposed three of the ten blocks, two with exactly 590,721 payments. That is what the rule gives if the block of 899,374 took 1,827 ms to execute and save, and the limit does not grow while a block takes over 800 ms. Blocks of 800,000 may thus need faster writes too.
 
 The limit of 300 ms was not raised. Blocks that were voted on after 640 ms had their root proofs at 3,430 to 3,510 ms, so the slot has little time left.
@@ -112,3 +112,56 @@ The limit of 300 ms was not raised. Blocks that were voted on after 640 ms had t
 **The uplink is probably not the limit.** Most send windows had fallen from 262,144 to under 5,000, and the busiest uplink reached its 1,000 Mbit/s at its peak, but the pool stayed full. In the 16 slots before the crash, the busiest node sent 290 Mbit/s on average. A node received 150 to 170 bytes for each payment, so duplicates are few. The 15% higher peak than that of 353a9c9 is unexplained.
 
 Node 10, on the slowest machine, fell behind in the overload and followed by state differences. Those are the two violations of the lag limit, and nothing here addresses them.
+
+## The serial phases of a large block
+
+These are single-machine figures, from four cores of a busy Intel Xeon with IFMA, in alternating runs against 0ebc288.
+
+**Selection.** `cargo bench -p slotfin-mempool --bench full_block` builds blocks of 800,000 from 1.2 million pending payments. The ledger now looks up all ids on its threads with prefetching, as the execution does, and counts repeats in a flat index. The selected batches are the same.
+
+| Median build of seven, ms | Run 1 | Run 2 | Run 3, on a busier machine |
+|---|--:|--:|--:|
+| One thread and a hash set | 366 | 361 | 415 |
+| All threads | 202 | 208 | 259 |
+
+The old build grew from 260 ms to 450 as the tables of included ids filled. The new one hardly does.
+
+**The other stages.** `block_path 100000000 800000 7`, in nanoseconds of wall time for a payment. The digest of all roots and files is unchanged.
+
+| Stage | 0ebc288 | New | Change |
+|---|---|---|---|
+| Save | 508, 484, 464 | 180, 217, 139 | Storage looked up both keys of each payment again, on one thread. It now gets the indexes that the pool found on arrival, and so does the intake log. Alone, this gave 248. |
+| Finalize | 229, 194, 196 | 85, 96 | All threads free the replaced state: a block changes most of its 1.6 million leaves. Without this change, 184 and 190. |
+| State root | 255, 223, 243 | 205, 201, 217 | A node that is cloned for a change no longer copies its hash. |
+| Execute | 245, 215, 220 | 182, 207, 199 | A balance is read with one inlined load, not by bytes. The gain is near the noise. |
+
+The run that gave 96 had four blocks. The CPU time of a save is about its wall time here, so the 1,827 ms of the failed run may also have had a slow disk.
+
+**The limit after a slow write.** A decrease aims at three quarters of the 1,600 ms budget, but the limit grew only after a block of at most half. So one outlier left a node at 590,721 for as long as such blocks took over 800 ms. The limit now also grows up to the size that the last block's time extrapolates to three quarters. Raising the threshold alone was rejected: a step is 1/32 of the maximum, which would take a small limit over the budget.
+
+**Rejected.**
+
+- *Searching for omitted payments on all threads* (53c4cfa8, removed in 83159df3). The search precedes the vote for a block under half of the limit, and the guess was 100 ms for 400,000 payments. It took 28 ms, and 22 on all threads.
+- *Writing a block while it is encoded* was not built. The encoding is 60 ns of the save.
+
+## The replay and the key tables
+
+At 100 million accounts on four cores, with cached files, a snapshot loads in 4 s. A run of replayed blocks takes 1.26 s for 3.2 million payments, and 1.81 s for 5.6 million, because each run hashes most of the state.
+
+- **A run** now has one payment for 12 accounts, if that exceeds 3 million. By those two points, this saves a quarter at 100 million.
+- **The default interval** is at most 16 million payments, about 5 s of replay and 1.5 GB of blocks. It was 25 million at 100 million wallets and 45 million at 200. The price is in writes: snapshots take about 62 and 112 bytes for each payment at those sizes, instead of 40. States under 640 MB are unaffected.
+- **The comparison of the key tables** read 7.2 GB with 3,000 fsyncs. Deferring or pacing all of it would not have helped: a catch-up by state difference ends with a snapshot, which needs durable keys. A saved stamp would be a new stored file. But a snapshot omits only keys that its writer had made durable in both tables, and its load verifies them against the state root. So they now count as durable at once, except for the last slice, and each update compares 2 million of them. A damaged second table is thus repaired within 51 minutes at 100 million accounts, not at the start. Blocks that were already stored depended on the same tables.
+
+**Tests.** `after_one_slow_write_the_limit_returns_to_three_quarters_of_the_budget`, `known_indexes_are_not_looked_up_and_give_the_same_files`, `the_keys_of_a_loaded_snapshot_are_used_at_once_and_compared_in_steps` and `a_restart_with_200_million_accounts_replays_at_most_16_million_payments` each failed without its change. The test of the bytes that snapshots write no longer counts those that the bound forces.
+
+## 200 million wallets
+
+One run of `scripts/bench-large-state` at 53c4cfa8; [the manual](../docs/sync.md#restart) has its times. The script now uses two nodes, because four need 75 GB of disk. `accounts.bin` was in memory. The serving node finalized every slot, also while it served 66 MB of differences.
+
+After the restart from a snapshot, the node was `ready` at 20.5 s. `/health`, which also waits for the backfill, answered 200 at about 27 s.
+
+**Open.** On an empty disk, the background thread writes 14.4 GB of key tables before it stages any backfill. For those 95 s, the diagnosis wrongly said that no peer serves the missing blocks.
+
+## The checker
+
+It now finds a block's opening balances and submissions on all threads. Both were binary searches in gigabytes. The gain was not measured, and deriving 100 million keys still takes minutes.
