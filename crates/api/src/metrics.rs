@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 
 use prometheus::{
-    Counter, Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, TextEncoder,
-    core::Collector as _, proto::MetricFamily,
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, TextEncoder,
+    core::Collector as _,
+    proto::{Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType},
 };
 use slotfin_types::{UnixMs, api::ErrorCode};
 
@@ -18,7 +19,9 @@ const LATENCY_BUCKETS_SECONDS: [f64; 22] = [
 /// otherwise a gauge.
 #[derive(Clone, Debug)]
 pub struct Sample {
-    options: Opts,
+    name: String,
+    help: String,
+    labels: Vec<LabelPair>,
     value: f64,
 }
 
@@ -30,22 +33,41 @@ impl Sample {
 
     /// A ratio or a time.
     pub fn from_float(name: &str, help: &str, value: f64) -> Self {
-        Self { options: Opts::new(name, help), value }
+        Self { name: name.into(), help: help.into(), labels: Vec::new(), value }
     }
 
     /// Adds a label.
-    pub fn with_label(self, name: &str, value: &str) -> Self {
-        Self { options: self.options.const_label(name, value), ..self }
+    pub fn with_label(mut self, name: &str, value: &str) -> Self {
+        let mut label = LabelPair::default();
+        label.set_name(name.into());
+        label.set_value(value.into());
+        self.labels.push(label);
+        self
     }
 
-    fn into_families(self) -> prometheus::Result<Vec<MetricFamily>> {
-        Ok(if self.options.name.ends_with("_total") {
-            Counter::with_opts(self.options)
-                .inspect(|counter| counter.inc_by(self.value))?
-                .collect()
+    /// Builds no collector, which would validate and hash the description of each peer's series.
+    fn add_to_families(mut self, families: &mut BTreeMap<String, MetricFamily>) {
+        self.labels.sort();
+        let mut series = Metric::from_label(self.labels);
+        let metric_type = if self.name.ends_with("_total") {
+            let mut counter = Counter::default();
+            counter.set_value(self.value);
+            series.set_counter(counter);
+            MetricType::COUNTER
         } else {
-            Gauge::with_opts(self.options).inspect(|gauge| gauge.set(self.value))?.collect()
-        })
+            let mut gauge = Gauge::default();
+            gauge.set_value(self.value);
+            series.set_gauge(gauge);
+            MetricType::GAUGE
+        };
+        let family = families.entry(self.name).or_insert_with_key(|name| {
+            let mut family = MetricFamily::default();
+            family.set_name(name.clone());
+            family.set_help(self.help);
+            family.set_field_type(metric_type);
+            family
+        });
+        family.mut_metric().push(series);
     }
 }
 
@@ -104,7 +126,7 @@ impl Metrics {
     /// It uses no `Registry`, which identifies a series by a weak hash of its labels. Peers choose
     /// some labels, and could make two series collide.
     pub(crate) fn encode_text(&self, samples: Vec<Sample>) -> prometheus::Result<String> {
-        let mut collected = vec![
+        let collected = [
             self.finality_latency.collect(),
             self.accepted_payments.collect(),
             self.refused_payments.collect(),
@@ -113,19 +135,12 @@ impl Metrics {
             #[cfg(target_os = "linux")]
             prometheus::process_collector::ProcessCollector::for_self().collect(),
         ];
+        let mut families: BTreeMap<_, _> = (collected.into_iter().flatten())
+            .filter(|family| !family.get_metric().is_empty())
+            .map(|family| (family.name().to_owned(), family))
+            .collect();
         for sample in samples {
-            collected.push(sample.into_families()?);
-        }
-        let mut families = BTreeMap::new();
-        for mut family in collected.into_iter().flatten() {
-            let series = family.take_metric();
-            if !series.is_empty() {
-                families
-                    .entry(family.name().to_owned())
-                    .or_insert(family)
-                    .mut_metric()
-                    .extend(series);
-            }
+            sample.add_to_families(&mut families);
         }
         TextEncoder::new().encode_to_string(&Vec::from_iter(families.into_values()))
     }
