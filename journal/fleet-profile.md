@@ -30,3 +30,16 @@ A node received 6,400 batches for those 12,000 payments, so the number of batche
 ## 1,000 nodes with a cheaper pool
 
 **Question.** The pool's passes and the verification of relayed batches now cost about half in their benchmarks, and relays have their origins' shares. Does that end the collapse of 1,000 real nodes, and what is the largest cost then? 256 nodes did not collapse before, so no smaller network answers it.
+
+**Answer. The network held, but the load generator did not, so the cut is not answered.** Commit f70de08 ran on 495 machines. It passed every check with lag 2, and the p99 before the cut was **7.75 s**, against 8.80. All 32 slots had a block, and 28 were finalized in their slot.
+
+One machine of eight cores sent all payments, each as a request of its own. At the cut, the requests to 30% of the nodes timed out and closed their connections, and the generator never caught up: it sent 5.9 s late at p99, and 1.9 million attempts got no answer while the nodes were two thirds idle. Blocks fell to about 1,300 payments. Only the two slots around the cut had the burst's load, and they were final after 4.5 and 3.9 s. 213,297 payments were never acknowledged, so the run has no p99.
+
+| CPU ms of a node in a slot, at 3,000 tx/s | Verifiers | Network | Peers' batches | Pool | Replica | All threads | Final at, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| [76f0cea](real-fleets.md#1000-nodes-second-run) | 598 | 536 | 622 | 489 | 271 | 2,922 | 3,723 |
+| f70de08 | 552 | 446 | 394 | 344 | 211 | 2,282 | 3,335 |
+
+The machines differed between the runs: the verifiers, whose work is fixed, took 8% less too.
+
+**The metrics cost 115 ms a slot.** The scenario's host scrapes each second, and each peer's series had a collector that validated and hashed its description. They are now encoded directly. 5,000 such series take 3.8 ms instead of 10.5, with identical text (best of 30, development profile).
