@@ -19,6 +19,10 @@ use crate::{
 /// The most jobs of one round for positions in which the plan gives this node no part, and which
 /// have a live candidate before it. This bounds the proving work that peers can cause.
 const MAX_BACKUP_JOBS: usize = 2;
+/// In a large network, a position waits only this long for the last part in this many of its live stake.
+/// A leaf there has dozens of hosts, of which one is nearly always late.
+const STRAGGLER_TIMEOUT_MS: u64 = 25;
+const STRAGGLER_STAKE_DIVISOR: u128 = 16;
 
 enum Phase {
     Collecting,
@@ -55,7 +59,7 @@ struct HeldPosition {
 
 impl HeldPosition {
     /// Whether to stop collecting, given that the job must start by `latest_start`.
-    fn poll_ready(&self, context: &mut Context, round: Round, latest_start: UnixMs) -> bool {
+    fn poll_ready(&mut self, context: &mut Context, round: Round, latest_start: UnixMs) -> bool {
         let position = &self.plan.positions[self.index];
         if context.config.pacing == Pacing::Interval {
             let interval = match position.shape.depth {
@@ -68,11 +72,35 @@ impl HeldPosition {
                 return false;
             }
         }
-        let has_all_live_inputs = position.inputs.iter().enumerate().all(|(index, input)| {
-            self.complete_inputs.contains(index)
-                || !self.plan.has_host(&input.source, &|host| context.is_live(host))
-        });
-        has_all_live_inputs || context.poll_deadline(self.latest_start.min(latest_start))
+        let (mut live_stake, mut missing_stake, mut is_complete) = (Stake(0), Stake(0), true);
+        for (index, PlannedInput { source, .. }) in position.inputs.iter().enumerate() {
+            if self.plan.has_host(source, &|host| context.is_live(host)) {
+                let stake = self.plan.get_stake(source);
+                live_stake = live_stake + stake.0;
+                if !self.complete_inputs.contains(index) {
+                    (missing_stake, is_complete) = (missing_stake + stake.0, false);
+                }
+            }
+        }
+        let straggler_deadline = context.now + STRAGGLER_TIMEOUT_MS;
+        if !is_complete
+            && straggler_deadline < self.latest_start
+            && self.is_dispensable(context, missing_stake, live_stake)
+        {
+            self.latest_start = straggler_deadline;
+        }
+        is_complete || context.poll_deadline(self.latest_start.min(latest_start))
+    }
+
+    /// Whether `missing_stake` is a small share of `live_stake`, and the proofs would be a quorum even
+    /// if every position lacked twice that share.
+    fn is_dispensable(&self, context: &Context, missing_stake: Stake, live_stake: Stake) -> bool {
+        let [missing, live] = [missing_stake, live_stake].map(|stake| u128::from(stake.0));
+        missing * STRAGGLER_STAKE_DIVISOR <= live && context.is_network_large() && {
+            let planned = u128::from(self.plan.sum_planned_stake(&context.live_nodes).0);
+            let proved = planned * (live - 2 * missing) / live.max(1);
+            context.spec.membership.is_quorum(Stake(proved as u64))
+        }
     }
 
     /// The indexes and the shape of the job's inputs: as many partials of the message with the most
@@ -116,11 +144,12 @@ impl HeldPosition {
         deadline: UnixMs,
         backup_job_count: &mut usize,
     ) {
-        let position = &self.plan.positions[self.index];
-        let latest_start = deadline.saturating_sub(prover.predict_ms(position.shape) * 11 / 10);
+        let predicted_ms = prover.predict_ms(self.plan.positions[self.index].shape);
+        let latest_start = deadline.saturating_sub(predicted_ms * 11 / 10);
         if !prover.is_overrun() && !self.poll_ready(context, round, latest_start) {
             return;
         }
+        let position = &self.plan.positions[self.index];
         let is_own_input =
             |input: &PlannedInput| self.plan.get_sender(&input.source) == context.node;
         let mut candidates = self.plan.iter_candidates(self.index);

@@ -6,7 +6,7 @@ use slotfin_aggregation::{
 };
 use slotfin_types::Slot;
 
-use crate::cluster::{Cluster, list_mergers, make_cluster};
+use crate::cluster::{Cluster, Quorum, list_mergers, make_cluster};
 
 fn list_announcements(cluster: &Cluster) -> Vec<Announcement> {
     let decode_packet = |packet| match Message::from_packet(packet, 4_096)? {
@@ -64,4 +64,30 @@ fn a_slow_prover_without_duties_runs_few_jobs_and_returns_when_it_has_recovered(
     cluster.nodes[slow_index].faults.prover_slowdown = None;
     cluster.run_until(7, 0);
     assert_eq!(cluster.nodes[slow_index].aggregator.get_job_time_percent(), 100);
+}
+
+/// The quorum of slot 2 among 400 hosts, if `dead_count` are dead, and every 31st that proves nothing
+/// votes `delay_ms` late.
+fn find_quorum(dead_count: usize, delay_ms: u64) -> Quorum {
+    let mut cluster = make_cluster(4_096, 400);
+    cluster.kill_nodes(&Vec::from_iter((0..dead_count).map(|index| index * 3)), 0);
+    cluster.run_until(1, 3_000);
+    let positions = cluster.nodes[1].aggregator.get_report().vote_plan.positions;
+    for index in (1..400).step_by(31) {
+        if positions.iter().all(|position| position.node.to_usize() != index) {
+            cluster.nodes[index].faults.vote_delay_ms = delay_ms;
+        }
+    }
+    cluster.run_until(3, 0);
+    cluster.get_worst_quorum(Slot(2).to_vote_round())
+}
+
+#[test]
+fn leaves_wait_for_a_few_late_hosts_only_in_a_bare_quorum() {
+    for (dead_count, expected_delays_ms) in [(0, 0..=80), (128, 180..=260)] {
+        let [prompt, late] = [0, 250].map(|delay_ms| find_quorum(dead_count, delay_ms));
+        let case = format!("{dead_count} dead: {prompt:?}, {late:?}");
+        assert!(expected_delays_ms.contains(&(late.time_ms - prompt.time_ms)), "{case}");
+        assert_eq!(late.min_depth, prompt.min_depth, "{case}");
+    }
 }
