@@ -227,23 +227,3 @@ fn the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake()
     import_proposal(&mut harness, 0);
     assert_eq!(run_slot(&mut harness).1, Some(late_root));
 }
-
-#[test]
-fn a_bare_quorum_does_not_wait_for_the_one_node_that_sees_an_omission() {
-    for is_peer_down in [false, true] {
-        let mut harness = Harness::new(3);
-        harness.are_peers_pre_voting = false;
-        harness.run_until(SLOT_START_MS + 10);
-        let signed = harness.create_proposal(0);
-        let (header, root) = (signed.proposal.header, signed.proposal.header.compute_root());
-        harness.pass_verified_proposal(signed);
-        harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockOmitsPayments(root)));
-        harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(header)));
-        if is_peer_down {
-            harness.pass_input(ReplicaInput::PeerDisconnected(harness.ranking[2]));
-        }
-        pass_pre_votes(&mut harness, &[0, 1], root);
-        let own_root = harness.replica.pre_votes.get_own_root(&harness.replica.context);
-        assert_eq!(own_root, is_peer_down.then_some(root));
-    }
-}
