@@ -126,9 +126,9 @@ The next slot was final only at 4,187. Its proposal had arrived by 200 ms, but t
 ## The exchange as built
 
 1. The nodes of a region form *rows* of about `sqrt(2.5 N)`. A statement goes to its signer's row.
-2. The live nodes of a row are its *collectors*, and divide all other nodes among themselves. Each sends its share a *digest* of the row's statements: when the row has its part of a quorum, when it is complete, and otherwise after 50 ms.
+2. The live nodes of a row are its *collectors*, and divide all other nodes among themselves. Each sends its share a *digest* of the row's statements: when the row has its part of a quorum, when it is complete, and otherwise after 50 ms, or [up to 200](late-control-traffic.md#changes) in a late round.
 3. A node that lacks statements pulls them from two nodes of its row, every 60 ms (more above 1,200 nodes).
-4. After eight pulls it asks the missing nodes, which then send it that round's messages directly. So faulty collectors delay a round by at most about 1.2 s plus three hops.
+4. After eight pulls, unless it has voted or statements still arrive, it asks the missing nodes, which then send it that round's messages directly. So faulty collectors delay a round by at most about 1.2 s plus three hops.
 
 | Limit | |
 |---|---|
