@@ -46,6 +46,9 @@ That agrees with the difference, but no job's start was recorded.
 Now a position waits 25 ms for the last sixteenth of its live stake, and only if the proofs would be a quorum with twice that share missing everywhere. So a bare quorum still waits.
 A late vote joins the parent's merge, as before. Among 400 aggregators of which 3% vote 250 ms late, the certificate is 38 ms late instead of 250.
 
+400 simulated nodes with a weight of 2 have 31 hosts in a leaf. With 4% of their fsyncs taking 40 to 1,000 ms, three healthy slots were final 77, 143 and 3 ms sooner, and p99 before the cut fell from 6.53 to 6.42 s.
+With the cut it was 7.9 s instead of 9.9, in one run each. 300 nodes keep lag 1 beside a third of `faulty_collector`, and lag 2 beside `faulty_prover`.
+
 ## Not adopted
 
 - **Naming a block of last resort early** (8a10d01, removed in 009e8a1). After the cut of 256 real nodes, 95% had validated two blocks by 1,270 and 710 ms, but the first votes came at 1,882 and 1,653.

@@ -65,6 +65,21 @@ With a cut on 512 nodes, the simulated p99 was 8.1 s against 10.8 s.
 
 `--trace=slotfin_simulator::accounting=info` prints only each slot's stages, packets and CPU time.
 
+## Large networks
+
+At 3,000 tx/s, 1,000 real nodes of f70de08 spent more than 200 simulated ones with a weight of 5:
+
+| CPU ms of a node in a slot, without proofs | Real | Simulated |
+|---|--:|--:|
+| Transport, kernel and tunnel | 1,410 | about 760 |
+| Pool, batches and chain | 820 | about 790 |
+| Replica | 210 | 110 |
+| Total | 2,440 | 1,660 |
+
+The real figure includes the scenario's host. Above 131 hosts, all these costs now have a factor of 1.4. Both tests of large networks pass unchanged; `stall-200-nodes` has lag 2 and a p99 of 8.7 s.
+Only the total matches: the pool is now overcharged, and packets are still undercharged by a quarter. Figures of large networks in other entries predate the factor.
+The simulator also lacks the real machines' pauses, which make [the slowest hosts](late-control-traffic.md#a-leafs-slowest-host) late.
+
 ## The other models
 
 | Part | Model |
