@@ -34,6 +34,9 @@ pub(crate) const RELAY_TERM_SLOTS: u64 = 8;
 /// reach those before it. If every node did, one origin could make all of them broadcast.
 const STANDBY_FACTOR: usize = 3;
 
+/// A quorum is *bare* while over this fraction of stake is unreachable.
+const MAX_ABSENT_STAKE_DIVISOR: u64 = 6;
+
 /// The number of members that ask a proposer for its missing batches, and serve all other nodes.
 const DISTRIBUTOR_COUNT: usize = 64;
 
@@ -63,6 +66,8 @@ pub(crate) struct Routes {
     node: NodeIndex,
     /// The members that this node can reach, without itself.
     peers: Bitfield,
+    /// The stake of the other members.
+    absent_stake: u64,
     regions: Regions,
     uplinks: Uplinks,
     /// Derived from the other fields on first use.
@@ -73,7 +78,7 @@ impl Routes {
     /// Assumes that all members are reachable.
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
         let (peers, regions, uplinks) = Default::default();
-        let mut routes = Self { spec, node, peers, regions, uplinks, term: None };
+        let mut routes = Self { spec, node, peers, absent_stake: 0, regions, uplinks, term: None };
         routes.set_peers(0..routes.spec.membership.node_count());
         routes
     }
@@ -89,7 +94,15 @@ impl Routes {
         let node_count = self.spec.membership.node_count();
         self.peers =
             peers.filter(|peer| *peer < node_count && *peer != self.node.to_usize()).collect();
+        let membership = &self.spec.membership;
+        let absent_nodes = membership.iter_nodes().filter(|node| !self.is_reachable(*node));
+        self.absent_stake = absent_nodes.map(|node| membership.get_node_stake(node).0).sum();
         self.term = None;
+    }
+
+    /// Whether a quorum needs nearly all reachable members.
+    pub fn is_quorum_bare(&self) -> bool {
+        self.absent_stake > self.spec.membership.total_stake().0 / MAX_ABSENT_STAKE_DIVISOR
     }
 
     pub fn set_topology(&mut self, regions: Regions, uplinks: Uplinks) {
