@@ -47,9 +47,12 @@ Nine simulations of up to 132 nodes, with conflicting batches, partitions, chang
 spacing of the passes, which is the one change of timing.
 
 **What failed.** Loading all batches of a pass in a loop without branches, so that the cache misses overlap, gained nothing, and cost about 25% in a stall without load. Each pass waited on its first read
-of a batch, so I expected more than 10% from joining the passes too.
+of a batch, so I expected more than 10% from joining the passes too. With 192 MiB evicted between the steps, loading ahead won two alternating pairs and lost or tied four. Huge pages gave no clear gain in two pairs.
 
 **Not built.** A limit on the holders of a missing batch would bound the repair's cost, but unreachable holders could fill it.
+
+**On 1,000 real nodes** the thread took 344 ms at 3,000 payments a second, against 489. That was before the last two rows, and with changes to the verification of batches. Passes over unsettled batches led its profile,
+and the benchmark takes a quarter of that time.
 
 **Open.** A batch still costs about 9 µs, three times my estimate from its cache misses, and the profile is flat. One that is proposed before a quorum reports it never settles: about a quarter of them,
 which is most of the cost of a stall without load. Repair still costs a lookup for each missing batch of each report. Fewer, larger batches would remove more than any of this, but delay acknowledgements.
