@@ -74,6 +74,19 @@ slow, `snapshot_interval_payments` must be lower to stay within 12 s.
 - Seed 77 reported a forged proof in storage. The test's fake signature did not cover the signer
   set, so the forgery was a valid proof with three signers of four. The fault was in the test.
 
+## A sync without proofs
+
+Blocks are stored only up to a finality proof. Peers that omitted the attached proofs and refused states made a sync hold all its blocks: 909 MiB after 1.7 million payments.
+
+| Option | Result |
+|---|---|
+| Stop at a full window, and ask other peers for a proof or a state | Rejected by reasoning: an honest chain can have a long run without proofs, and a follower has perhaps one upstream. The sync would never end. |
+| Store blocks without a proof | It changes the stored format. |
+| Keep only the state, as after a state difference | Built. Headers link the blocks to a verified proof, so they are final. Backfill fetches them again, and needs no proof. |
+
+The window is 32 bodies, 524,288 payments or 1,024 empty blocks, imported by a sync since the base last moved. Blocks that the node held before do not count, so the end of a stall discards none.
+The cost is a second download of such blocks. The test counts held blocks; the resident memory was not measured again.
+
 ## The rules in full
 
 The node loads its newest valid snapshot and replays the blocks after it, so the work is at most one

@@ -5,7 +5,7 @@ changes read each changed test, scenario, checker and generator, and each new te
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
-| `syncing_nodes_serve_each_other` has one block, not three | No | **No.** With three blocks the whole history may take 7 s, not 6. Finality must take under 4 s, which is new. |
+| `syncing_nodes_serve_each_other` has one block, not three | No | **No.** With three blocks the whole history may take 7 s, not 6. Finality must take under 4 s, which is new. [Since restored to 6 s](catch-up-on-slow-links.md#redirects-by-load). |
 | Submissions are repeated after 504, 429 or 503: process, driver and OpenAPI tests | Yes, it needed an answer within 850 ms | **No.** A first attempt that always fails would pass. |
 | Schemathesis reuses no values from responses outside its stateful phase | Yes, its requests differed between runs | **No**, fewer requests name existing objects. Its checks of invalid input are stricter. |
 | `starved-large-transaction.toml` is replaced by a unit test | Yes, it passed without its rule | For the rule, but not end to end |

@@ -31,3 +31,12 @@ fn a_sync_that_large_blocks_overtake_ends_in_time() {
 fn slow_nodes_admit_no_more_than_their_relay_uploads() {
     check_seeds(&read_scenario("regressions/relay-is-a-quorum"), &Options::default(), 4);
 }
+
+/// It took 19 slots while the holder measured no rate and served no state. The promise is 4.
+#[test]
+fn the_only_holder_after_an_outage_does_not_send_every_block_to_every_node() {
+    let scenario = read_scenario("known-issues/only-holder-after-outage");
+    let report = simulate_scenario(&scenario, &Options::default()).unwrap().summary;
+    assert!(report.violations.iter().all(|violation| violation.kind.is_liveness()), "{report}");
+    assert!(report.max_recovery_slots.is_some_and(|slots| slots < 10.0), "{report}");
+}

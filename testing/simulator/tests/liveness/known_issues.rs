@@ -40,6 +40,16 @@ fn known_issue_a_node_catches_up_with_a_burst_on_slow_uplinks() {
     check_file("slow-catch-up", NODE, &Options::default(), remove_uplink_limits);
 }
 
+/// Most other seeds of the file pass, so it runs with its own.
+#[test]
+#[should_panic(expected = "the recovery exceeds its limit")]
+fn known_issue_the_chain_resumes_in_time_from_one_slow_holder() {
+    let scenario = read_scenario("known-issues/only-holder-after-outage");
+    let report = simulate_scenario(&scenario, &Options::default()).unwrap().summary;
+    assert!(report.violations.iter().all(|violation| violation.kind.is_liveness()), "{report}");
+    assert!(report.max_recovery_slots <= Some(4.0), "the recovery exceeds its limit: {report}");
+}
+
 #[test]
 #[should_panic(expected = "a node or a payment exceeds the lag limit only with the trigger")]
 fn known_issue_a_bare_quorum_finalizes_under_a_flood() {
