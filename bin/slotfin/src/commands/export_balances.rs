@@ -37,13 +37,17 @@ struct AccountTable {
 
 /// The columns `reason`, `threshold` and `signers` of an account that a new genesis would give to its
 /// address key, or would refuse.
-fn describe_restriction(state: &FinalizedState, key: &AccountKey) -> Option<String> {
+fn describe_restriction(
+    state: &FinalizedState,
+    key: &AccountKey,
+    is_key_valid: bool,
+) -> Option<String> {
     let signers =
         Some(state.get_signer_set(key)).filter(|set| *set != SignerSet::from_account(*key));
     let reasons = [
         state.is_frozen(key).then_some("frozen"),
         signers.as_ref().map(|_| "signers"),
-        slotfin_crypto::check_account(key).err().map(|_| "invalid_key"),
+        (!is_key_valid).then_some("invalid_key"),
     ];
     let reasons = Vec::from_iter(reasons.into_iter().flatten());
     let signers = signers.map_or(",".into(), |SignerSet { keys, threshold }| {
@@ -56,12 +60,19 @@ fn describe_restriction(state: &FinalizedState, key: &AccountKey) -> Option<Stri
 fn list_accounts(state: &FinalizedState) -> [AccountTable; 2] {
     let keys = Vec::from_iter(state.iter_account_keys(0));
     let mut tables = <[AccountTable; 2]>::default();
-    for keys in keys.chunks(1 << 16) {
-        let describe_account = |key: &AccountKey| {
-            (key.to_address(), state.get_balance(key), describe_restriction(state, key))
+    for keys in keys.chunks(1 << 17) {
+        let describe_account = |(key, is_key_valid): (&AccountKey, bool)| {
+            (
+                key.to_address(),
+                state.get_balance(key),
+                describe_restriction(state, key, is_key_valid),
+            )
         };
-        for (address, balance, restriction) in
-            keys.par_iter().map(describe_account).collect::<Vec<_>>()
+        for (address, balance, restriction) in keys
+            .par_iter()
+            .zip(slotfin_crypto::find_valid_accounts(keys))
+            .map(describe_account)
+            .collect::<Vec<_>>()
         {
             let table = &mut tables[usize::from(restriction.is_some())];
             _ = writeln!(table.rows, "{address},{balance}{}", restriction.unwrap_or_default());
