@@ -19,6 +19,10 @@ use crate::{
 const MAX_UNINDEXED_BLOCKS: usize = 4;
 /// Each read of the store starts a thread.
 const MIN_READ_ENTRIES: usize = 16;
+/// Rows that are at most this far apart share a read: a block file decodes 32 entries for any one of them.
+const MAX_SPAN_GAP: u32 = 32;
+/// A read stays within one aligned range of this many entries, which bounds its memory to 160 kB.
+const MAX_SPAN_ENTRIES: u32 = 1024;
 
 pub(crate) struct PageReader<'a> {
     reader: &'a ChainReader,
@@ -37,6 +41,12 @@ pub(crate) fn iterate_in_order<I: DoubleEndedIterator>(
         Order::Ascending => items.next(),
         Order::Descending => items.next_back(),
     })
+}
+
+fn is_same_span(first: Position, second: Position) -> bool {
+    first.height == second.height
+        && first.index.abs_diff(second.index) <= MAX_SPAN_GAP
+        && first.index / MAX_SPAN_ENTRIES == second.index / MAX_SPAN_ENTRIES
 }
 
 impl<'a> PageReader<'a> {
@@ -127,9 +137,12 @@ impl<'a> PageReader<'a> {
             if *order == Order::Ascending {
                 retention?;
             }
-            for (key, value) in &entries {
+            let rows = Vec::from_iter(
+                entries.iter().filter_map(|(key, value)| Some((decode_position(key)?, &value[..]))),
+            );
+            for span in rows.chunk_by(|(first, _), (second, _)| is_same_span(*first, *second)) {
                 if !self.is_full() {
-                    self.add_entry(key, value)?;
+                    self.add_span(span)?;
                 }
             }
             let bound = if *order == Order::Ascending { &mut keys.0 } else { &mut keys.1 };
@@ -142,15 +155,21 @@ impl<'a> PageReader<'a> {
         }
     }
 
-    fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), HistoryError> {
-        let Some(Position { height, index }) = decode_position(key) else { return Ok(()) };
-        let (header, payment) = self.reader.read_unverified_payment(height, index)?;
-        let Some(outcome) = decode_outcome(value, &payment) else {
-            // The checksum of the whole block shows which of the two is corrupt.
-            self.reader.verify_body(height)?;
-            return Err(self.report_error(IndexError::Mismatch(height)));
-        };
-        self.add_if_matching(IncludedPayment { header, index, payment, outcome });
+    /// `span` has the position and the index value of each row that one read of a block covers.
+    fn add_span(&mut self, span: &[(Position, &[u8])]) -> Result<(), HistoryError> {
+        let (first, last) = (span[0].0, span[span.len() - 1].0);
+        let (start, end) = (first.min(last).index as usize, first.max(last).index as usize + 1);
+        let part = self.reader.read_unverified_part(first.height, start..end)?;
+        for &(Position { height, index }, value) in span {
+            let row = (part.payments.get(index as usize - start))
+                .and_then(|payment| Some((*payment, decode_outcome(value, payment)?)));
+            let Some((payment, outcome)) = row else {
+                // The checksum of the whole block shows which of the two is corrupt.
+                self.reader.verify_body(height)?;
+                return Err(self.report_error(IndexError::Mismatch(height)));
+            };
+            self.add_if_matching(IncludedPayment { header: part.header, index, payment, outcome });
+        }
         Ok(())
     }
 

@@ -86,6 +86,15 @@ fn statements_are_complete_while_blocks_arrive_and_after_a_restart() {
 }
 
 #[test]
+fn statements_are_complete_in_blocks_of_many_chunks() {
+    let mut chain = TestChain::new(1, ACCOUNT_COUNT);
+    let blocks = [1_100, 70].map(|payment_count| chain.finalize_block(payment_count));
+    let index = chain.create_index();
+    index_all_blocks(&index);
+    check_statements(&index, &blocks).unwrap();
+}
+
+#[test]
 fn a_statement_has_the_same_rows_before_indexing_after_it_and_after_a_rebuild() {
     let ([sender, account], reference) = ([1, 2].map(create_account), Default::default());
     let operations = vec![
