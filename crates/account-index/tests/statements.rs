@@ -28,6 +28,14 @@ fn index_all_blocks(index: &AccountIndex) {
     while index.index_next_block().unwrap() {}
 }
 
+/// `chain` needs 160 blocks, because the newest ones are never pruned.
+fn prune_below(chain: &mut TestChain, height: Height) {
+    let snapshots = chain.directory.path().join("snapshots");
+    fs::create_dir_all(&snapshots).unwrap();
+    fs::write(snapshots.join("000000000100.snapshot"), []).unwrap();
+    chain.store.prune_below(height).unwrap();
+}
+
 /// Compares the statement of every account over the consecutive `blocks`, in both orders.
 fn check_statements(index: &AccountIndex, blocks: &[Arc<Block>]) -> Result<(), HistoryError> {
     let first_height = blocks[0].header.height;
@@ -95,7 +103,7 @@ fn statements_are_complete_in_blocks_of_many_chunks() {
 }
 
 #[test]
-fn a_statement_has_the_same_rows_before_indexing_after_it_and_after_a_rebuild() {
+fn a_statement_has_the_same_rows_before_indexing_after_it_and_after_pruning_and_a_rebuild() {
     let ([sender, account], reference) = ([1, 2].map(create_account), Default::default());
     let operations = vec![
         Operation::Mint { amount: 1, reference },
@@ -108,7 +116,8 @@ fn a_statement_has_the_same_rows_before_indexing_after_it_and_after_a_rebuild() 
         Transaction { sender, signers: vec![account], operations, ..Transaction::default() };
     let signed = SignedTransaction { transaction, signatures: vec![Default::default()] };
     let (mut chain, entries) = (TestChain::new(1, 1), signed.encode_entries(&Default::default()));
-    for outcome in [Outcome::OperationFrozen(1), Outcome::Unauthorized] {
+    // The first block is pruned below.
+    for outcome in [Outcome::Paid, Outcome::OperationFrozen(1), Outcome::Unauthorized] {
         let header = chain.create_block(entries.len() as u32).header;
         let outcomes = vec![outcome; entries.len()];
         let block = Arc::new(Block { header, payments: entries.clone(), outcomes, change: None });
@@ -118,18 +127,25 @@ fn a_statement_has_the_same_rows_before_indexing_after_it_and_after_a_rebuild() 
         for (account, expected) in
             [(sender, &[1, 2, 3, 4][..]), (account, &[2, 3]), (AccountKey::default(), &[])]
         {
-            let positions = Height(1).into()..Height(3).into();
+            let positions = Height(2).into()..Height(4).into();
             let request = PageRequest { account, positions, order: Order::Ascending, limit: 100 };
             let rows = index.read_page(&request).unwrap().payments;
             assert_eq!(Vec::from_iter(rows.iter().map(|row| row.payment.amount)), expected);
             assert!(rows.iter().all(|row| row.outcome == Outcome::OperationFrozen(1)));
         }
     };
+    (0..157).for_each(|_| drop(chain.finalize_block(0)));
     for _ in 0..2 {
         let index = chain.create_index();
         check_rows(&index);
         index_all_blocks(&index);
         check_rows(&index);
+        prune_below(&mut chain, Height(2));
+        index_all_blocks(&index);
+        check_rows(&index);
+        let positions = Height(1).into()..Height(4).into();
+        let request = PageRequest { account, positions, order: Order::Ascending, limit: 100 };
+        assert_eq!(index.read_page(&request), Err(HistoryError::Pruned));
         drop(index);
         fs::remove_dir_all(chain.get_index_directory()).unwrap();
     }
@@ -155,10 +171,7 @@ fn pruned_heights_are_an_error() {
     let (mut chain, blocks) = create_chain(160);
     let index = chain.create_index();
     index_all_blocks(&index);
-    let snapshots = chain.directory.path().join("snapshots");
-    fs::create_dir_all(&snapshots).unwrap();
-    fs::write(snapshots.join("000000000100.snapshot"), []).unwrap();
-    chain.store.prune_below(Height(6)).unwrap();
+    prune_below(&mut chain, Height(6));
     for _ in 0..2 {
         assert_eq!(check_statements(&index, &blocks[4..20]), Err(HistoryError::Pruned));
         check_statements(&index, &blocks[5..20]).unwrap();

@@ -31,6 +31,18 @@ fn acknowledged_transactions_meet_their_deadline_in_full_blocks_of_100() {
 }
 
 #[test]
+fn lanes_apply_each_operation_once_across_a_rollback_and_a_slow_uplink() {
+    let text = "name = 'rollback'\nseed = 1\nduration_s = 48\nload = [{ tps = 10 }]\n\
+        traffic.transaction_jobs_per_s = 4\n\
+        network = { nodes = 4, validators = 4, wallets = 100, protocol_version = 6 }\n\
+        fault = [\
+        { at_s = 4, duration_s = 40, kind = 'bandwidth', target = 'nodes:0', mbit_s = 2 },\
+        { at_s = 26, duration_s = 2, kind = 'rollback', target = 'nodes:1', rollback_s = 16 }]";
+    let report = simulate_checked(&Scenario::from_toml(text).unwrap());
+    assert!(report.transactions["paid"] > 0, "{report}");
+}
+
+#[test]
 fn random_transactions_under_random_faults_keep_every_promise() {
     (0..6).into_par_iter().for_each(|seed| {
         let overrides =

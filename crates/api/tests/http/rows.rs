@@ -8,7 +8,7 @@ use slotfin_types::{
 
 use crate::{
     client::TestServer,
-    fake_node::{FakeNode, create_account},
+    fake_node::{FakeNode, create_account, create_payment},
 };
 
 /// A transaction of account 9 with one signer.
@@ -214,4 +214,139 @@ async fn a_wait_for_a_row_ends_with_the_answer_of_a_look_up() {
     let (answer, ()) = tokio::join!(server.get_json(&path), finalize);
     assert_eq!(answer["payment"]["amount"], "1");
     assert_eq!(answer, server.get_json(&path).await);
+}
+
+/// The answers as the Rust client of commit 353a9c9 parses them. Its enums refuse an unknown value.
+#[expect(dead_code, reason = "only parsing is tested")]
+mod released {
+    use serde::Deserialize;
+    use slotfin_types::{AccountKey, Hash, PaymentId, Reference};
+
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    pub enum PaymentStatus {
+        Pending,
+        Unknown,
+        Finalized,
+        Declined,
+        Expired,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    pub enum DeclineReason {
+        InsufficientFunds,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Direction {
+        Debit,
+        Credit,
+        Both,
+    }
+
+    #[derive(Deserialize)]
+    pub struct PaymentResponse {
+        id: PaymentId,
+        pub status: PaymentStatus,
+        expiry_slot: u64,
+        reason: Option<DeclineReason>,
+        slot: Option<u64>,
+        height: Option<u64>,
+        block_root: Option<Hash>,
+    }
+
+    #[derive(Deserialize)]
+    pub struct BlockPayment {
+        id: PaymentId,
+        sender: AccountKey,
+        recipient: AccountKey,
+        #[serde(with = "slotfin_types::text::decimal")]
+        pub amount: u64,
+        expiry_slot: u32,
+        reference: Reference,
+        pub status: PaymentStatus,
+        reason: Option<DeclineReason>,
+    }
+
+    #[derive(Deserialize)]
+    pub struct BlockResponse {
+        height: u64,
+        slot: u64,
+        root: Hash,
+        parent_root: Hash,
+        proposer: u32,
+        payment_count: u32,
+        pub payments: Option<Vec<BlockPayment>>,
+    }
+
+    #[derive(Deserialize)]
+    pub struct StatementEntry {
+        #[serde(flatten)]
+        pub payment: BlockPayment,
+        direction: Direction,
+        height: u64,
+        slot: u64,
+        time_ms: u64,
+    }
+
+    #[derive(Deserialize)]
+    pub struct StatementResponse {
+        pub payments: Vec<StatementEntry>,
+        next_cursor: Option<String>,
+        height: u64,
+    }
+}
+
+fn list_paid_amounts(rows: impl IntoIterator<Item = released::BlockPayment>) -> Vec<u64> {
+    let rows =
+        rows.into_iter().filter(|row| matches!(row.status, released::PaymentStatus::Finalized));
+    rows.map(|row| row.amount).collect()
+}
+
+#[tokio::test]
+async fn a_released_client_parses_every_kind_and_decline_and_credits_only_paid_rows() {
+    let ((server, mut ids), account) = (start_server_with_rows(), create_account(9));
+    ids.extend(Vec::from_iter(ids.iter().map(|id| id.derive_entry_id(1))));
+    let payments = Vec::from_iter((21..=24).map(|amount| create_payment(amount, 9)));
+    ids.extend(payments.iter().map(|payment| server.node.compute_id(payment)));
+    let outcomes =
+        [Outcome::Paid, Outcome::InsufficientFunds, Outcome::Frozen, Outcome::Unauthorized];
+    server.node.finalize_entries(payments, outcomes.into());
+
+    for (height, paid, credited) in [(1, &[2, 3, 4, 5][..], 4), (2, &[21], 21)] {
+        let response = server.get(&format!("/v1/blocks/{height}")).await;
+        let block: released::BlockResponse = response.json().await.unwrap();
+        assert_eq!(list_paid_amounts(block.payments.unwrap()), paid);
+        let path = format!("/v1/events?from_height={height}&recipient={account}");
+        let event = server.get(&path).await.chunk().await.unwrap().unwrap();
+        let data =
+            str::from_utf8(&event).unwrap().lines().find_map(|line| line.strip_prefix("data: "));
+        let block: released::BlockResponse = serde_json::from_str(data.unwrap()).unwrap();
+        assert_eq!(list_paid_amounts(block.payments.unwrap()), [credited]);
+    }
+    let response = server.get(&format!("/v1/accounts/{account}/payments")).await;
+    let page: released::StatementResponse = response.json().await.unwrap();
+    assert_eq!(
+        list_paid_amounts(page.payments.into_iter().map(|entry| entry.payment)),
+        [2, 3, 4, 5, 21]
+    );
+
+    let response = server.post("/v1/payments/statuses", json!(ids).to_string()).await;
+    let mut statuses: Vec<released::PaymentResponse> = response.json().await.unwrap();
+    for id in &ids {
+        statuses.push(server.get(&format!("/v1/payments/{id}")).await.json().await.unwrap());
+    }
+    let count_statuses = |is_match: fn(&released::PaymentStatus) -> bool| {
+        statuses.iter().filter(|response| is_match(&response.status)).count()
+    };
+    assert_eq!(
+        count_statuses(|status| matches!(status, released::PaymentStatus::Finalized)),
+        2 * 7
+    );
+    assert_eq!(
+        count_statuses(|status| matches!(status, released::PaymentStatus::Declined)),
+        2 * 15
+    );
 }

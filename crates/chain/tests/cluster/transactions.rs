@@ -1,12 +1,14 @@
 //! Transactions in downloaded bodies, in state differences, in backfill and after a restart.
 
-use slotfin_chain::PaymentStatus;
+use slotfin_chain::{ChainInput, PaymentStatus};
 use slotfin_mempool::PoolTime;
 use slotfin_types::*;
 
 use crate::{
     harness::{Cluster, SLOT_MS},
+    next_set::submit_change,
     node::{VALID_SIGNATURE, create_spec, derive_account},
+    versions::create_activation,
 };
 
 /// A transaction has 60 entries, so the one at this index spans the first two parts of a body.
@@ -108,5 +110,40 @@ fn a_lane_and_its_rows_reach_a_node_by_state_difference_and_survive_restarts() {
                 matches!(status, Ok(PaymentStatus::Included(found)) if found.outcome == Outcome::Paid)
             );
         }
+    }
+}
+
+#[test]
+fn a_node_from_before_the_activation_syncs_the_records_and_backfills_both_versions() {
+    let (mut cluster, mut record) = (Cluster::new(1, 2), LaneRecord::default());
+    cluster.send_command(0, ChainCommand::ResetPeer(NodeIndex(1), ProtocolVersion::TRANSACTIONS));
+    cluster.finalize_slots(2, 10);
+    cluster.nodes[1].partition = 1;
+    cluster.finalize_slots(3, 10);
+    assert_eq!(submit_change(&mut cluster, create_activation()), Epoch(1));
+    let spec = cluster.nodes[0].get_view().get_epochs().get_sets().get_latest();
+    let handover = spec.handover.clone().unwrap();
+    let mut checkpoint = Checkpoint::default();
+    for _ in 0..12 {
+        submit_transactions(&mut cluster, &mut record, [VALID_SIGNATURE; 120]);
+        checkpoint = cluster.finalize_slot(0, 10);
+    }
+    cluster.nodes[1].partition = 0;
+    cluster.pass_input(1, ChainInput::Handover(handover));
+    cluster.send_finalize(1, checkpoint);
+    while !cluster.nodes[1].has_finalized(checkpoint) {
+        assert!(cluster.get_slot() < Slot(30), "the sync did not end");
+        cluster.run_for(1);
+    }
+    assert!(
+        cluster.nodes[1].get_view().read_block(Height(3)).is_err(),
+        "no gap spans the activation"
+    );
+    cluster.run_for(5 * SLOT_MS);
+    for _ in 0..2 {
+        cluster.assert_same_history(1, 0);
+        let view = cluster.nodes[1].get_view();
+        assert_eq!(view.read_state(|state| state.get_lane(&derive_account(0), &LANE)), Ok(record));
+        cluster.restart_node(1);
     }
 }

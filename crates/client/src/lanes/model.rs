@@ -13,7 +13,7 @@ use slotfin_types::{
     Operation, Outcome, PaymentId, Slot, Transaction,
     api::{ErrorCode, ErrorDetail, LaneResponse, PaymentResponse, PaymentStatus},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::network::LaneNetwork;
 use crate::{ClientError, SubmitError, TransactionWithId};
@@ -34,6 +34,13 @@ pub struct Chain {
     /// Each admitted transaction, with the index of the command that sent it.
     pub pool: Vec<(usize, TransactionWithId)>,
     pub statuses: HashMap<PaymentId, PaymentResponse>,
+    /// While set, lanes are read from a node whose data was rolled back to this height.
+    pub rollback_height: Option<u64>,
+    /// The time in which the client's uplink carries one entry.
+    pub entry_upload_time: Duration,
+    /// The longest time from a submission to the end of its upload.
+    pub max_upload_delay: Duration,
+    uplink_idle_time: Instant,
     lanes_by_height: Vec<HashMap<LaneId, LaneRecord>>,
 }
 
@@ -160,6 +167,10 @@ impl ModelNetwork {
             applied: HashMap::new(),
             pool: Vec::new(),
             statuses: HashMap::new(),
+            rollback_height: None,
+            entry_upload_time: Duration::ZERO,
+            max_upload_delay: Duration::ZERO,
+            uplink_idle_time: Instant::now(),
             lanes_by_height: vec![HashMap::new()],
         }));
         let weak_chain = Arc::downgrade(&chain);
@@ -170,6 +181,21 @@ impl ModelNetwork {
             }
         });
         Self { chain, command_index: 0 }
+    }
+
+    /// Waits until the uplink has carried the earlier submissions and `entry_count` more entries.
+    async fn upload_entries(&self, entry_count: usize) {
+        let delay = {
+            let (mut chain, now) = (self.chain.lock(), Instant::now());
+            let delay = chain.uplink_idle_time.saturating_duration_since(now)
+                + chain.entry_upload_time * entry_count as u32;
+            chain.uplink_idle_time = now + delay;
+            chain.max_upload_delay = chain.max_upload_delay.max(delay);
+            delay
+        };
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
     }
 
     /// One direction of an exchange. A fault delays or loses it.
@@ -209,6 +235,10 @@ impl LaneNetwork for ModelNetwork {
             let lag =
                 if chain.fault_probability > 0.0 { chain.generator.random_range(0..=3) } else { 0 };
             let height = chain.get_height().saturating_sub(lag).max(min_height.0);
+            let height = chain.rollback_height.unwrap_or(height);
+            if height < min_height.0 {
+                return Err(create_refusal(ErrorCode::Syncing, Outcome::Paid));
+            }
             let LaneRecord { count, digest, last_transaction_id } = chain.get_lane(height, lane);
             let last_transaction_id = (count > 0).then_some(last_transaction_id);
             LaneResponse { count, digest, last_transaction_id, height: Height(height) }
@@ -221,6 +251,7 @@ impl LaneNetwork for ModelNetwork {
         transaction: &TransactionWithId,
     ) -> Result<PaymentResponse, SubmitError> {
         let id = transaction.id;
+        self.upload_entries(transaction.signed.transaction.count_entries()).await;
         self.transmit_message().await.map_err(|error| SubmitError::Undecided(id, error))?;
         let result = {
             let mut chain = self.chain.lock();

@@ -162,6 +162,43 @@ async fn ten_thousand_rows_share_the_next_block_and_none_is_declined() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_payroll_on_a_slow_uplink_keeps_its_requests_short_and_the_link_busy() {
+    let (network, rows, start) = (ModelNetwork::start(0), create_rows(20_000), Instant::now());
+    // 1 Mbit/s, with 160 bytes of JSON for an entry.
+    let entry_upload_time = Duration::from_micros(1_280);
+    network.chain.lock().entry_upload_time = entry_upload_time;
+    write_rows(&network, "may", &rows, LaneOptions::default()).await.unwrap();
+    assert_eq!(read_applied(&network, "may"), rows);
+    let upload_time = entry_upload_time * rows.len() as u32;
+    assert!(start.elapsed() < upload_time * 3 / 2 + SLOT_DURATION, "{:?}", start.elapsed());
+    let chain = network.chain.lock();
+    assert!(chain.max_upload_delay < SLOT_DURATION / 2, "{:?}", chain.max_upload_delay);
+    assert!(chain.statuses.values().all(|response| response.status == PaymentStatus::Finalized));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payroll_at_a_rolled_back_node_pays_no_row_twice_and_reports_none_as_unpaid() {
+    for (row_count, is_edited) in [(100, false), (300, false), (300, true)] {
+        let (network, mut rows) = (ModelNetwork::start(0), create_rows(row_count));
+        write_rows(&network, "may", &rows[..100], LaneOptions::default()).await.unwrap();
+        sleep(SLOT_DURATION * 20).await;
+        if is_edited {
+            rows[0] = create_row(0, 11);
+        }
+        network.chain.lock().rollback_height = Some(0);
+        let result = write_rows(&network, "may", &rows, LaneOptions::default()).await;
+        assert!(matches!(result, Err(LaneError::Undecided(_))), "{result:?}");
+        assert_eq!(read_applied(&network, "may"), create_rows(100));
+
+        network.chain.lock().rollback_height = None;
+        let result = write_rows(&network, "may", &rows, LaneOptions::default()).await;
+        assert_eq!(result.err(), is_edited.then_some(LaneError::Mismatch(100)));
+        let paid_count = if is_edited { 100 } else { row_count };
+        assert_eq!(read_applied(&network, "may"), create_rows(paid_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_recipient_that_is_frozen_in_flight_is_named_and_can_be_removed() {
     let (network, mut rows) = (ModelNetwork::start(0), create_rows(200));
     let freeze = async {

@@ -216,3 +216,19 @@ fn transactions_are_refused_until_their_version_is_active() {
     network.nodes[0].pass_events();
     assert_eq!(network.submit_transactions(0, &transaction), ["syncing"]);
 }
+
+#[test]
+fn a_freeze_in_an_orphaned_block_binds_nothing_and_is_proposed_again() {
+    let mut network = create_network(1, 1_000);
+    let freeze = create_transaction(COMPLIANCE, [create_freeze(2, true)]);
+    assert_eq!(network.submit_transactions(0, &[freeze]), ["admitted"]);
+    network.advance_clock(SLOT_MS);
+    let (orphan, _) = network.nodes[0].build_on_tip(1);
+    assert_eq!(list_outcomes(&orphan), [Outcome::Paid]);
+    assert_eq!(network.submit_entries(0, [create_payment(2, 0, 1, 0)]), ["admitted"]);
+    let (sibling, _) = network.run_slot(0);
+    assert_eq!(sibling.block.header.parent_root, orphan.block.header.parent_root);
+    assert_eq!(list_outcomes(&sibling), [Outcome::Paid; 2]);
+    let results = network.submit_entries(0, [create_payment(2, 0, 1, 1)]);
+    assert_eq!(results, ["insufficient_funds frozen"]);
+}
