@@ -26,7 +26,7 @@ pub fn check_account(key: &AccountKey) -> Result<(), InvalidAccount> {
     }
 }
 
-/// Whether each of `keys` passes [`check_account`], computed on all cores in a fifth of its CPU time.
+/// Whether each of `keys` passes [`check_account`], computed on all cores in a quarter of its CPU time.
 /// The test is randomized, so no rule of consensus may use it.
 pub fn find_valid_accounts(keys: &[AccountKey]) -> Vec<bool> {
     let check_batch = |keys: &[AccountKey]| {
