@@ -92,6 +92,16 @@ fn a_live_quarter_without_support_defers_the_activation_until_it_is_upgraded() {
     assert_undisturbed(&simulate_upgrade(4, 40, 96, &faults));
 }
 
+/// Node 3 is rolled back at several times between its acceptance and the terminal block.
+#[test]
+fn an_activation_survives_the_rollback_of_a_node_that_has_accepted_it() {
+    (0..6).into_par_iter().for_each(|step| {
+        let rollback = format_switch(24.2 + 0.7 * f64::from(step), "3", 0);
+        let faults = [format_switch(0.0, "0,1,2,3", 1), rollback, format_switch(48.0, "3", 1)];
+        assert_undisturbed(&simulate_upgrade(4, 24, 80, &faults));
+    });
+}
+
 #[test]
 fn wiped_and_restored_nodes_sync_across_the_activation() {
     ["'wipe'", "'rollback', rollback_s = 30, detected = true"].into_par_iter().for_each(|kind| {

@@ -21,6 +21,7 @@ mod rows;
 mod slow_disk;
 mod staleness;
 mod statement;
+mod stop_check;
 mod submission;
 mod tls;
 mod transactions;

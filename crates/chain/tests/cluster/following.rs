@@ -13,8 +13,8 @@ use slotfin_chain::{
     ReportError, SyncRequest, SyncServer, decode_candidate,
 };
 use slotfin_types::{
-    Certificate, ChainCommand, ChainSpec, Checkpoint, Epoch, Height, NodeIndex, Outgoing, Packet,
-    PaymentId, ProtocolVersion, UnixMs,
+    BlockHeader, Certificate, ChainCommand, ChainSpec, Checkpoint, Epoch, Height, NodeIndex,
+    Outgoing, Packet, PaymentId, ProtocolVersion, UnixMs,
 };
 
 use crate::{
@@ -251,6 +251,28 @@ fn a_candidate_passes_two_followers_invisibly_and_its_proof_then_needs_no_reques
             (None, None)
         );
     }
+}
+
+#[test]
+fn a_forged_candidate_whose_body_is_withheld_delays_a_block_by_at_most_300_ms() {
+    let mut cluster = Cluster::new(1, 1);
+    let mut follower = Follower::from_indexes(&cluster, &[0, 0]);
+    follower.upstreams[1].1 = Box::new(|_| None);
+    for height in 1..=12 {
+        cluster.finalize_slot(0, 20);
+        follower.now = follower.now.max(cluster.now);
+        let header = cluster.nodes[0].get_view().get_tip();
+        let payment_count =
+            if height % 2 == 0 { 1 } else { cluster.spec.genesis.max_block_payments };
+        follower.pass_input(ChainInput::Prefetch(
+            to_node_index(1),
+            BlockHeader { payment_count, ..header },
+        ));
+        follower.run_for(&cluster, 300);
+        assert_eq!(follower.get_height(), Height(height));
+        follower.run_for(&cluster, SLOT_MS - 300);
+    }
+    follower.assert_same_history(&cluster.nodes[0]);
 }
 
 #[test]
