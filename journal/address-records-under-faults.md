@@ -14,7 +14,10 @@ stayed halted until then. With one earlier session on the new hosts, it began af
 | A limit of 10 s for all | Over 4 slots of 2 s, and it doubles the attempts that one member can direct at a victim. |
 | **A limit of 2 s while the node lacks sessions with a quorum** | Chosen: a session after 1.1 s, and finality after 4.9 s. Under a third of stake cannot cause that state. |
 
-A pair whose nodes each reach a quorum still waits up to 60 s.
+A pair whose nodes each reached a quorum still waited up to 60 s, which protected nobody: a changed record already bought a round every 10 s.
+What matters to a victim is the rate of all members together. So the back-off became one interval, of 10 ms for each member and at least 2 s, and a
+changed record takes the next round early instead of adding one. At 1,000 nodes that is the earlier worst case of 100 rounds a second, and smaller networks
+stay within it. After 72 s in which two moved nodes of four could not reach each other, their session began after 0.7 s instead of 54 s (one run each).
 
 **A record that was signed with a wrong clock was never replaced.** A node started with its clock 30 s ahead, and then moved to a correct
 clock. Its peers took the new record from the signer. A node without `advertise` had no session with it, asked for a higher sequence, and

@@ -58,7 +58,7 @@ reachable member in `network.peers` is enough, also for an observer. Records and
 |---|---|
 | Its entry in `network.peers`, and the last one that worked | As above. Both stay with the node's index across a key rotation. |
 | Advertised, on a host that has proved the peer's identity, as a listener or as a dialer | As above. |
-| Advertised, on any other host | After 1 s, doubling up to 60 s, or up to 2 s while the node lacks sessions with a quorum. A change of the record adds one attempt, at most every 10 s. |
+| Advertised, on any other host | Every 2 s. Above 200 members, every 10 ms for each member while the node has sessions with a quorum. A change of the record takes the next attempt early. |
 | Advertised, and resolved to a private, loopback, link-local or multicast address | Only within `network.private_networks`. |
 
 A record replaces one with a lower sequence, and any other if its signer sends it. The signer then gets the replaced record back, and signs a higher sequence. One that is over 10 minutes ahead is dropped. An invalid signature closes the connection.

@@ -53,10 +53,10 @@ whose configuration was refused (fixed meanwhile), and what "copy `archive.json`
 | Pruned upstreams; an archive with a truncated, a missing and a misplaced file; 25 kills during sync and backfill | 3,400 ids at nine processes in each round: `finalized`, `syncing` or `pruned`, never `expired` |
 | Clocks stepped by -30 s, +30 s and a year, or wrong from the start | Stale or not ready, with the right diagnosis, and ready after the correction |
 | `pay` and a repeated payroll with such a follower first in the list | Paid once |
-| A rolled-back directory, and reports replayed 10 s or 3 s late | Not ready, or ready one block below its earlier height: within the 2 slots of the manual, but weaker than a node's promise 16 |
+| A rolled-back directory, and reports replayed 10 s or 3 s late | Not ready, or ready one block below its earlier height: within the 2 slots of the manual, but weaker than a node's promise 16 ([since fixed](followers.md#readiness-after-a-rollback)) |
 | A rotation and a join, while three followers are killed, paused and wiped, and 115 of 343 exports are killed | 67 events without a gap, no wrong status of 4,542 ids, and an intact archive |
 | A member started on a follower's directory | Refused |
 | 40 clients download states from a member during a handover | The follower is at most 0.4 s late. I expected a stall, because requests for handovers share that queue. |
 
-Not run: a forked network, forgeries by retired keys, TLS, and a flood of recent blocks on a limited uplink. Those answers are not
-paced by `api.max_history_mbit_s`, but neither is `GET /v1/blocks`.
+Not run: a forked network, forgeries by retired keys, TLS, and a flood of recent blocks on a limited uplink. The last
+[followed later](followers.md#followers-and-the-uplink).

@@ -64,6 +64,71 @@ The second follower gained: both its ranges lie below the parent's. For the othe
 The load generator fell behind in all six runs, most in the parent's first, so the delays include contention for the cores.
 The report does not say which block had the largest delay, and no run gave the followers a machine of their own.
 
+### Candidates (384ca39a)
+
+After finality, each hop still fetched the proof, then downloaded, hashed and executed the block, and only then told the next
+follower. Most of that grows with the block. But a validator has executed the block about a second before it is final.
+So a poll may now also end with the header of the last executed block, the *candidate*. The follower prefetches it, and
+announces it in turn. After finality a hop has the proof's transfer, its verification and one fsync.
+
+4 nodes, 64 validators, 200,000 wallets, 9,000 payments a second throughout, and two followers, all on 4 cores of a busy machine.
+Three alternating runs of 15 blocks, from a node's event stream to the follower's. The new binary is e0807502.
+
+| Follower | Commit | p50 of each run | Largest of each run |
+|---|---|---|---|
+| First | 0ebc2883 | 152, 153, 164 ms | 220, 228, 278 ms |
+| | With candidates | 72, 56, 76 ms | 103, 83, 104 ms |
+| Second | 0ebc2883 | 208, 205, 236 ms | 277, 364, 349 ms |
+| | With candidates | 115, 105, 127 ms | 150, 167, 187 ms |
+
+One run of 384ca39a alone gave 60 and 115 ms at the median, and at most 93 and 147 ms. These proofs have 2 or 3 pieces, and those of 16
+nodes have 11, so this is not the target's scenario.
+
+| Option | Verdict |
+|---|---|
+| Report a verified proof before its block is held, and serve parts as they arrive | Not built: it shortens only the second hop, and requests would have to wait upstream. |
+| Pass a proof on before it is verified | Not built: a forged one would cost the honest follower its standing downstream. |
+| A query parameter for candidates | Nodes refuse unknown parameters. With the header `Prefer`, an earlier upstream works as before, which one run confirmed. |
+| A route of its own | A second open request for each upstream, and a new path in every proxy |
+
+A candidate is unverified, so an upstream could make a follower execute any block. It stays invisible without its proof, and an upstream
+whose candidate is not the next verified block announces none for 8 slots. An orphaned block, or one that only a descendant finalizes,
+therefore also costs 8 slots at the earlier delay.
+
+## Readiness after a rollback
+
+A follower was `ready` with any checkpoint within 2 slots of its clock. With an old or empty directory and a lagging upstream, that
+could be below what it had answered before. It cannot know its earlier height, and has no quorum to ask, but it needs neither:
+a checkpoint of a slot after its start did not exist at the start, so its block is at or above everything reported by then.
+That is a node's rule L5, with the same exception for a terminal block. It tolerates a clock that is up to a slot behind.
+The start is measured on the monotonic clock, so a later correction of the clock corrects it too.
+
+The cost is the wait for that checkpoint: up to a slot and its finality, where the start took 0.6 s. A checkpoint of the start's own slot
+would do with an exact clock, but leaves no slack.
+
+## Followers and the uplink
+
+Proofs and the last blocks had only a limit for each client. The trial: 4 nodes with 64 validators at 1,000 payments a second, of which two are
+limited to 100 Mbit/s by `tc`, with a queue of 100 ms. Clients at different addresses fetch only proofs from those two: first 200 each that
+wait for the next proof, then 30 each that ask four times a second. Three alternating runs, 7 slots for each load.
+Without them, finality comes 1.0 to 1.3 s into the slot.
+
+| | 0ebc2883 | e0807502 |
+|---|---|---|
+| Taken by the clients | 85 to 98 Mbit/s | 29 to 38 Mbit/s |
+| The uplink that the node then measures for itself | 3 to 13 Mbit/s | 126 to 137 Mbit/s |
+| Finality in the first slot that was counted | 2.5, 2.4, 2.4 s | 1.1, 2.9, 2.6 s |
+| In the later slots, at most | 1.7, 1.6, 2.0 s | 1.3, 1.3, 1.4 s |
+
+So anonymous followers did starve a validator. These small proofs still got through, but 16 nodes need 7 Mbit/s. Both classes of answers now
+have a total rate on a member, by default at most a quarter of its measured uplink each.
+
+- A fixed 50 Mbit/s, as for history, would hold one proof of 2.5 MB for 400 ms. So the default is 200, and half a second of it may be sent at once.
+- A fixed 200 protects no slower link, hence the measured rate.
+- **The first slot is no better.** `tc` was applied after the nodes' start, so the link was unmeasured until the clients had filled it once.
+  A link that is slow from the start is measured then, but that was not run.
+- Beyond the rate, most polls got 429. The operator's own followers have no priority.
+
 ## Found by a tester
 
 | Fault | Cause | Fix |
@@ -76,8 +141,8 @@ directories, pruned upstreams and kills.
 
 ## Open
 
-- No run had a network between follower and upstream. A hop then adds at least 1.5 round trips, and the transfer of 2.5 MB of proof and 1.8 MB of block.
-- The last blocks are not paced, so many followers of one validator compete with its votes, as many readers of `/v1/blocks` do.
+- No run had a network between follower and upstream. A hop then adds at least half a round trip, and the transfer of 2.5 MB of proof.
+- Readers of `/v1/blocks` and of streams have no total rate, so many of them still compete with a validator's votes.
 - A follower whose upstreams have all lost the headers above its tip waits, where a node accepts a quorum's word that they are gone.
 - An upstream that refuses states and omits the blocks' own proofs makes a new follower hold its whole sync in memory, unless a good one is beside it.
 - A slow clock together with upstreams that all delay their proofs by as much cannot be detected.

@@ -47,7 +47,19 @@ and their APIs are private.
 nodes, disconnects each pair with a probability of up to 0.4, takes the verdict from the replicas' views, stops the node, and
 looks for finality 12 to 36 s later. Of 200 seeds, 98 stops were allowed, and the chain went on after each. It halted after 101 of the
 102 refused ones. In the other (seed 192, ten nodes), node 4 reaches exactly a quorum, which includes node 5. That one reaches none and signs
-nothing, so the check removes node 4, and then all others. But node 4 needs only the sessions to sign. The rule stays as it is, because it errs only toward a refusal. CI runs 24 seeds, in which the verdict must be exact.
+nothing, so the check removes node 4, and then all others. But node 4 needs only the sessions to sign. 
+**The exact rule has two steps, and no fixed point.** A node opens slots while a quorum answers its probes (R9), and signs while it reaches a quorum
+that opens slots (L2). Neither needs those peers to sign. The check now applies these two steps, and asks whether the signers are a quorum.
+It was exact in seeds 0 to 999, of which 502 stops were allowed. Of 12,000 seeds, 841 are borderline: a quorum of nodes each reach a quorum, but repeated
+removal leaves none. It was exact in those too, and 125 of them survive. One step alone would have allowed the other 716, which halt.
+
+Six of those 716 first looked like survivors. They finalized one last checkpoint just over 12 s after the stop, and nothing in the next 70 s: the stopped node's
+answers keep clocks plausible for 3 slots. The test now looks for finality from 20 to 44 s. CI runs 24 seeds and five borderline ones.
+`change submit` keeps repeated removal, since joining nodes must also recover from each other.
+
+**Refusals just after an outage.** Two of four nodes were paused and resumed. `/health` was 200 on all within 80 ms, and 3 of the next 8 checks
+refused: the others notice a return only with their next probe. The answers of peers are as stale as the local view, so waiting for the
+local view would not do. A refusal in the first half of the slot is now confirmed by a second query. Then 12 of 12 checks passed, three of them after 2 s.
 
 **Missed votes.** An operator also needs to know who fails at times. Certificates cannot tell: a node stops verifying at a quorum,
 so up to a third of honest signers are absent from each. `slotfin_peer_missed_votes_total` counts missing pre-votes instead, in slots in which
@@ -62,8 +74,8 @@ A node that pre-votes and then withholds its vote is not counted.
 
 ## The check as built
 
-The node asks each member which members it reaches. It leaves out itself, the nodes that are not live or do not answer
-within a slot, and then repeatedly every node that reaches no quorum. The answer is 200 if any node remains. A 503 names
-the absent nodes, and the pairs without a session. In rare graphs the chain would survive a stop that is refused.
+The node asks each member which members it reaches. It leaves out itself and the nodes that do not answer within a slot. The answer is 200 if
+a quorum of live nodes still signs by the two steps above. A node that is not live only answers probes, and only if its clock is right. A 503 names
+the absent nodes, and the pairs without a session.
 
-- It takes up to two slots, because a node asks at most once a slot and never reuses an earlier answer.
+- It takes up to two slots, because a node starts at most one check a slot and never reuses an earlier answer.
