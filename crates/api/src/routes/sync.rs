@@ -85,16 +85,16 @@ impl PacedQueue {
 pub(crate) struct SyncQueues {
     recent: PacedQueue,
     history: PacedQueue,
+    /// Admits one proof at a time to the rate of `recent`. Otherwise each request for a header or a
+    /// block would wait for a proof to every follower, and time out.
+    proofs: FairQueue,
 }
 
 impl SyncQueues {
     pub(crate) fn new(config: &ApiConfig) -> Self {
         Self {
             recent: PacedQueue {
-                reads: FairQueue::new(
-                    "proofs and recent blocks for followers",
-                    MAX_CONCURRENT_RECENT_READS,
-                ),
+                reads: FairQueue::new("recent blocks for followers", MAX_CONCURRENT_RECENT_READS),
                 configured_mbit_s: config.max_follower_mbit_s,
                 member_mbit_s: MEMBER_RECENT_MBIT_S,
                 burst_duration: RECENT_BURST_DURATION,
@@ -107,6 +107,7 @@ impl SyncQueues {
                 burst_duration: Duration::ZERO,
                 end_time: Instant::now().into(),
             },
+            proofs: FairQueue::new("proofs for followers", 1),
         }
     }
 }
@@ -165,11 +166,11 @@ pub(super) async fn get_finality(
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
         frame = source.wait_for_candidate(), if prefers_candidate => return Ok(build_response(frame)),
     }
-    let queue = &state.sync_queues.recent;
-    let _permits = queue.reads.acquire_permits(client).await?;
+    let queues = &state.sync_queues;
+    let _permits = queues.proofs.acquire_permits(client).await?;
     let frame = source.encode_report();
     state.limits.check_request_rate(client, frame.len())?;
-    Ok(queue.pace_response(&state, frame).await)
+    Ok(queues.recent.pace_response(&state, frame).await)
 }
 
 /// Headers, a part of a block or of a state, a handover or the pending change, for a follower.
@@ -210,7 +211,10 @@ pub(super) async fn answer_sync_request(
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt as _;
+    use futures_util::{
+        FutureExt as _,
+        future::{join, join_all},
+    };
 
     use super::*;
 
@@ -234,6 +238,22 @@ mod tests {
             queue.wait_for_send_time(2_500_000, mbit_s).await;
             assert_eq!(start.elapsed(), Duration::from_millis(expected_ms));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_recent_block_waits_for_one_proof_of_a_backlog() {
+        let (queues, start) = (SyncQueues::new(&ApiConfig::default()), Instant::now());
+        let mbit_s = NonZeroU32::new(8).unwrap();
+        let send_answer = async |queue: &FairQueue, client: u8, byte_count| {
+            let _permits = queue.acquire_permits([client; 4].into()).await.ok()?;
+            queues.recent.wait_for_send_time(byte_count, mbit_s).await;
+            Some(start.elapsed().as_millis())
+        };
+        // Each proof takes 1 s of the rate. The first leaves at once, and the second is waiting.
+        let proofs = (1..=9).map(|client| send_answer(&queues.proofs, client, 1_000_000));
+        let block = send_answer(&queues.recent.reads, 0, 1_000);
+        let (_, block_ms) = join(join_all(proofs), block).await;
+        assert_eq!(block_ms, Some(1_500));
     }
 
     #[test]
