@@ -127,6 +127,9 @@ have a total rate on a member, by default at most a quarter of its measured upli
 - A fixed 200 protects no slower link, hence the measured rate.
 - **The first slot is no better.** `tc` was applied after the nodes' start, so the link was unmeasured until the clients had filled it once.
   A link that is slow from the start is measured then, but that was not run.
+- At first, proofs and blocks shared one queue, and the trial fetched only proofs. A tester ran six real followers on a member with 25 Mbit/s, about 1.4 times
+  their rate. Each request for a block waited behind a proof for every follower, and they lagged 3 to 11 blocks, against at most 1 without a limit.
+  With one proof at a time (91a32e53) they lag at most 3. Twelve still lag 2 to 11.
 - Beyond the rate, most polls got 429. The operator's own followers have no priority.
 
 ## Found by a tester
