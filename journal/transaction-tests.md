@@ -41,3 +41,42 @@ Following only the manual, while nodes were killed in turn, these all worked at 
 The first 16 payrolls gave no result, because the harness asked a node without an account index for statements.
 
 Not tested: the libraries' own interfaces and followers, event streams, pruning, backups, power loss, partitions, lying nodes and the limits on accounts.
+
+## The design's checklist
+
+Each clause of the checklist for transactions, and its test. A name with `…` is a prefix. A star marks a test that this review added or extended; none of those found a bug.
+
+| Clause | Crate | Test |
+|---|---|---|
+| 10,000 rows in 6 s; 100,000 no slower | benchmark | [2.2 to 5.6 s; 17 to 28 s against 37 to 63](payrolls-on-lanes.md#measured). In virtual time, `ten_thousand_rows_share_the_next_block…` |
+| `block_path` within 3% | benchmark | [1,059 ns against 1,039](transactions.md#speed) |
+| Payrolls: concurrent, killed, edited, at stale nodes | client, slotfin | `edited_concurrent_and_killed_payrolls…`, `concurrent_commands_that_share_no_state…`, `an_interrupted_payroll…` |
+| Reordered in transit | mempool | `a_lane_that_is_reordered_in_transit…` |
+| At lying nodes | slotfin | `a_lost_answer_or_a_false_lane…` |
+| After a rollback | client, simulator | \*`a_payroll_at_a_rolled_back_node…`, which fails if `lane_conflict` counts as lasting; \*`lanes_apply_each_operation_once_across_a_rollback…` |
+| On a slow link | client | \*`a_payroll_on_a_slow_uplink…`, which fails if groups only grow |
+| Mixed with the earlier release | slotfin | `commands_and_files_of_earlier_releases…`, `a_reference_matches_the_test_vector…` |
+| Two signer subsets pay once | ledger, mempool, client | `two_subsets_of_a_signer_set…`, `two_subsets_of_signers…`, `two_signer_subsets_pay_a_draft_once…` |
+| A finalized retry gets its status | api, mempool | `the_retry_of_a_finalized_transaction…`, `a_known_id_is_not_refused…` |
+| 64 entries in blocks of 100: relay, slow uplink, observer, grant window | mempool | `the_largest_transaction_is_acknowledged…`, `a_request_above_the_grant_window…` |
+| In a late block; under a flood | mempool, simulator | `a_late_block_still_holds…`; `a_flood_of_payments_does_not_starve…`, `acknowledged_transactions_meet_their_deadline…` |
+| Manifest prefixes and duplicates | mempool | `prefixes_and_duplicates…` |
+| The omission rule | mempool | `a_block_omits_only_a_transaction…` |
+| Terminal blocks that lower limits | mempool | `a_change_to_smaller_blocks_waits…` |
+| Replaced or foreign keys through a faulty member | mempool | `replaced_and_foreign_keys_spend_no_rank…`, `a_restart_charges_no_allowance…` |
+| Freezes under a flood; at `max_accounts` | mempool | `a_freeze_and_a_mint_pass_a_flood…`; `max_accounts_stops_records_but_no_freeze` |
+| In unfinalized or orphaned parents | ledger, mempool | `a_freeze_binds_payments_from_the_next_block…`, `a_refusal_is_retryable_while…`, \*`a_freeze_in_an_orphaned_block…` |
+| Replay without execution; state differences | ledger, chain | `every_path_to_a_state…`, `pages_of_records_reach_a_node…`, `a_lane_and_its_rows_reach_a_node…` |
+| Backfill across the activation | chain | \*`a_node_from_before_the_activation…` |
+| Transactions that span sync parts | chain | `a_downloaded_body_has_each_signature_checked…` |
+| Hashing when every record page changes | benchmark | [63 to 67 ms for 2 million lanes](transactions.md#speed) |
+| Supply of 0 and 2^64 - 1; a funded zero key | ledger, mempool | `the_supply_spans_zero…`, `a_chain_without_money…` |
+| Row look-ups and receipts after an index rebuild, pruning and a backup | storage | \*`every_entry_of_a_transaction_is_found…`, `a_backup_of_a_pruned_chain_keeps…` |
+| Statements after pruning and an index rebuild | account-index | \*`a_statement_has_the_same_rows…` |
+| After intake replay | mempool | `the_intake_log_restores_transactions…` |
+| Released clients: every kind and code | api | \*`a_released_client_parses_every_kind…`, with a copy of the Rust types of 353a9c9 |
+| Their refusals | mempool | The end of `what_the_finalized_state_would_decline…`: a plain payment gets only a released code |
+| Both checkers replay records and supply | testkit, black-box suite | `only_the_right_outcomes_and_supply_pass`; `unit/test_features.py` and `unit/feature_defects.py` |
+| The simulator runs transactions at scale 1 | simulator | `an_activation_under_load…`, `random_transactions_under_random_faults…` |
+
+No automated test runs the released TypeScript client.

@@ -126,6 +126,14 @@ fn every_entry_of_a_transaction_is_found_with_its_outcome_and_has_a_receipt() {
     assert_blocks_served(&store.get_reader(), &blocks);
     assert_eq!(verify_disk(&disk).defects, [""; 0]);
 
+    // The receipts below come from a rebuilt payment index.
+    let file = disk.open_file("blocks/00000000/000000000001.block", OpenMode::Update).unwrap();
+    file.set_length(file.get_length().unwrap() - 4 * block.payments.len() as u64).unwrap();
+    let row_id = block.payments[21].compute_id(&spec.chain_id);
+    assert_eq!(store.get_reader().find_payment(&row_id), Err(HistoryError::Missing));
+    store.rebuild_indexes().unwrap();
+    assert_blocks_served(&store.get_reader(), &blocks);
+
     let (prover, mut found) = (InclusionProver::new(store.get_reader()), Vec::new());
     let proof = Certificate::clone(&certify_block(&block, 1).certificate);
     for (index, entry) in (0..).zip(&block.payments) {
