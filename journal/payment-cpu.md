@@ -16,6 +16,25 @@ In the second run of fddf912, signatures took 25.7 µs, the pool 1.8, the networ
 
 The pool's tables of ids and senders are flat indexes, whose cells are loaded for a whole batch before any is compared. In a prototype on 353a9c9, that took the pool's thread from 1.9–2.2 µs to 1.3–1.5. It has not been timed again since. The prototype also tried larger groups of signatures with longer seal periods: no gain, and slower acknowledgements.
 
+## With IFMA
+
+The same load at 60,000 a second, on two nodes that shared four cores of a busy Intel Xeon. **The target is missed.**
+
+| µs a payment on a node | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 353a9c9 | 14.6 | 16.1 | 16.6 |
+| a69d01f4 | 14.4 | 15.9 | 14.9 |
+
+The intake log fell from 0.86 to 0.70, as it no longer looks up account keys, and the pool from 1.9 to 1.5. Prefetching the balances and included ids of submissions shows no gain beyond the noise with 2 million wallets. The three queues that verify signatures take 9.1 to 10.3 µs, mostly in the library's curve arithmetic, so the target needs a faster verifier.
+
+On `scenarios/capacity.toml`, on a quiet 32-core AMD EPYC without IFMA, three alternating runs differ by no more than their spread:
+
+| | 353a9c9 | 8b263e85 |
+|---|---|---|
+| p50, s | 4.50, 4.21, 4.24 | 4.27, 4.28, 4.17 |
+| p99, s | 7.05, 6.34, 6.63 | 6.41, 6.72, 6.33 |
+| Cores of a node | 2.66, 2.61, 2.58 | 2.59, 2.56, 2.54 |
+
 ## Rejected
 
 - **Fat LTO.** It saves about 0.2 µs in the pool and in HTTP, and nothing in the curve arithmetic. The build takes 379 s instead of 93 on 32 cores, most of it on one.
