@@ -16,4 +16,8 @@ the sample is noisy. Among thousands of batches, some voter overestimates one th
 | No verdict while much stake is unreachable | An empty block would pass. |
 | **While over a sixth of stake is unreachable, require more omitted payments than the block holds** | Chosen. Empty blocks are still passed over. Healthy networks, and those of up to 32 members, do not change. |
 
+**Result.** That simulation, one of three, had a slot whose vote came at 1,030 ms. With the change, the same slot and proposer would have had 13 such voters, and the run's latest vote came at 455 ms.
+Other changes and a higher cost model lie between the two runs. In eight seeds with the change, 18 verdicts in two slots were false under the old rule, each for at most four payments, and the new rule tolerated all.
+One of those two runs still had a vote at 685 ms, which is not traced. None of the verdicts was in the first slot after the cut, so the simulations do not show that voters notice the cut by then. It has not run on real nodes.
+
 **Cost.** In that state a faulty proposer can delay up to half of the payments until the next honest proposer's slot. The rule applies only once a voter has noticed the unreachable stake.
