@@ -44,3 +44,18 @@ That happens at 15 to 25 pieces with two verifying cores.
 The first design had four top pieces and one root job over them. Four pieces of three leaves hold
 3,072 signers, and their merge costs 160 + 4 × 134 + 83 + 30 = 809 ms, which is over the limit. The
 root needs two jobs either way, so nothing was left in favour of the limit of four.
+
+## The present design of the stand-in
+
+Validators sign with BLS12-381 (`blst`, 48-byte signatures, the proof-of-possession ciphersuite).
+
+- Each validator signs separately. Secret keys are never summed. A node's validators share only a
+  public table of multiples of the vote's curve point, which each key reads in constant time.
+- A proof is the sum of its signers' signatures, so it cannot claim a validator that did not sign.
+  Children may overlap; the proof lists the signers that it contains more than once.
+- Every signature and key gets a subgroup check, and the point at infinity is refused. Genesis
+  carries a proof of possession for each key.
+- Raw votes are checked as one batch with fresh 64-bit random weights, so invalid signatures cannot
+  cancel. A failed batch is bisected for at most 48 checks, and only the ranges that pass are kept.
+
+The calibration shows no cost for depth beyond the extra level itself. The model omits the signing time of XMSS, 7 to 34 ms for each signature, and the steps that padding causes in a real prover's run time.

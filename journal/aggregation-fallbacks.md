@@ -56,7 +56,7 @@ These runs have 6 to 10 slots and about 100 sampled payments each, so the p99 va
 | A job runs twice as long as predicted, plus 250 ms | Its inputs are forwarded, and the node reports a lower speed. An idle slow prover measures itself again after 800 ms. |
 | No quorum by the cut-off time | Each node broadcasts its pieces that no broadcast covers: proofs first, raw votes last. Above 65 nodes, small hosts send their raw votes to *collectors* in one of about 16 groups, which broadcast them as one list. The cut-off is 1.35 times the predicted time plus 300 ms, and at the latest the end of the merge interval (of the slot, above 8,192 validators). |
 | Raw votes or leaves complete a quorum before the planned proofs | A vote round waits for those proofs while they can still give a quorum: leaves until about 200 ms after the planned time, raw votes until the cut-off time. |
-| A piece reaches only some nodes | Those pass it on to their [subscribers](../docs/aggregation.md#subscriptions). A host broadcasts its votes itself if the pieces that contain them have repeats or divide them, or if its last collectors fail. |
+| A piece reaches only some nodes | Those pass it on to their [subscribers](subscriptions.md#the-steps). A host broadcasts its votes itself if the pieces that contain them have repeats or divide them, or if its last collectors fail. |
 | The counted quorum exceeds a [certificate's limits](../docs/protocol.md#certificates) | The node verifies every further piece. At the cut-off time, it broadcasts its pieces unless one counted piece without repeats contains them. |
 | The counted pieces are too many or too deep for a timely root | The root prover verifies the remaining proofs, and selects again. No node blames it for such a round. |
 | Votes are split | The minority's pieces are forwarded unmerged, so every node counts them for fork choice. |

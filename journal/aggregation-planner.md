@@ -52,3 +52,33 @@ merchant sees, so the planner now pays at most 80 ms.
 Each node verifies first the broadcast pieces that add the most stake, with a bounded preference for
 merged proofs, and stops at a quorum. The copies of a broadcast
 proof leave one at a time at the [measured rate](../docs/network.md#upload), so verification overlaps the upload.
+
+## The present design: a healthy slot
+
+At 4,096 validators on 16 nodes, in the simulator:
+
+| Step | Jobs | Done after the slot's start |
+|---|---|--:|
+| 14 nodes prove their own 256 votes, from the proposal's arrival | 14 leaves of 459 ms | 0.5 s |
+| Pairs of leaves are merged and broadcast; any 6 justify the block | 7 merges of 457 ms | 1.10 s |
+| The 11 nodes with only one of those jobs prove their confirm votes meanwhile | 11 leaves of 459 ms | 1.0 s |
+| Those leaves are released and broadcast, and finalize the block | | 1.22 s |
+| One more confirm leaf follows, in case one of the 11 is missing; the other votes stay raw | 1 leaf of 459 ms | 1.5 s |
+| One node merges the 6 top proofs into the root proof | 2 merges | 2.68 s |
+
+A leaf of a node's own votes is proved before the votes are released ([R5](../docs/protocol.md#rules)). It
+pays the full cost, stays sealed, and is discarded if the node releases another vote.
+
+Plans, relay trees and timeouts follow the median upload rate by stake. No node counts as faster, so liars with a third of stake can neither force shedding nor attract duties.
+
+These medians are from `slotfin simulate scenarios/FILE --cores CORES`, before the first fault. The last two rows predate the [higher costs of large networks](simulator-cpu.md#large-networks). At 49af36e, 40 s of the first file gave the same times, and of the second 1.38 s and 1.75 s.
+
+| File | Validators / nodes | Cores | Justified | Finalized |
+|---|---|--:|--:|--:|
+| `customer.toml` | 4,096 / 16 | 4 | 1.10 s | 1.22 s |
+| `regions.toml` | 4,096 / 15 | 4 | 1.38 s | 1.80 s |
+| `fleet/validators-65536.toml` | 65,536 / 256 | 4 | 1.76 s | 2.98 s |
+| `fleet/nodes-1000-validators-4096.toml` | 4,096 / 1,000 | 2 | 1.41 s | 2.33 s |
+
+A node plans once for each change of the roster, on a thread of its own; only its votes wait for that. It takes about 3 ms
+at 16 nodes, and up to 40 ms at 1,000: `cargo bench -p slotfin-aggregation --bench planner`, on a busy machine.

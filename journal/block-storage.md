@@ -117,3 +117,28 @@ while it runs. It adds new accounts every 16 blocks.
 | `gap-parents.{0,1}` | The root of the block below each gap that a state sync left | the gap is committed |
 | `served-parents.{0,1}` | Those of these roots whose blocks were served, so their files are adopted if they return | |
 | `unverified-blocks` | Empty. It exists until the node has read every block after a disk loss or a restore; unread blocks count as missing. | the `data_loss` flag is set |
+
+## The present small files
+
+| Path | Content |
+|---|---|
+| `epochs/<root>.rejected` | The terminal block of a handover that the node [ignores](../docs/runbook.md#most-disks-are-lost) |
+| `rollback.{0,1}` | The last vote round by which `audit_log` revealed a restore |
+| `expiry-cache/<segment>.bits` | A cache of each block's expiry slots, 36 bytes each |
+| `accounts-stamp.{0,1}`, `validator-keys.{0,1}` | Caches: the inode, length and change time of the verified `accounts_file`; the decoded validator keys |
+| `manifest`, `backup-update/` | In a [backup](../docs/runbook.md#back-up-a-node) only: its files and their lengths; an update in progress, which the next command completes if it has the file `committed` |
+
+**`watermarks`, `lock`, `tip`.** Each file of a pair holds one record: a sequence number and the
+value. Saves alternate between the files, with one write and one `fsync`. The intact record with
+the higher number counts. Before the first save, the first file holds an empty record. A lock is
+also saved to `lock.mirror`, with overlapping fsyncs, and the higher round counts.
+
+An intake segment is closed at 16 MiB. Once its batches are decided, its file is reused for a later segment, so an fsync changes no file size. Up to four such `.spare` files wait.
+
+`slotfin watermarks` exports and imports the watermarks of a [node that moves](../docs/operations.md#move-a-node).
+The file has the EIP-3076 interchange format, version 5. `source_epoch` and `target_epoch` hold
+rounds, `genesis_validators_root` holds the chain id, and a `pubkey` has 96 bytes. An import takes
+the maximum over the node's own validators and never lowers a watermark. It refuses a file of
+another chain, one without any of the node's validators, and one over 900 slots ahead of the clock.
+If the directory has lost data, or its node cannot be established, an export raises the target round
+and the proposal slot to the current slot.

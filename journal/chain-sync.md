@@ -106,7 +106,7 @@ so that nodes write their snapshots in different slots.
 2. **A state difference** is fetched if it skips 65,536 payments, those that the node's uplink carries in 250 ms, or 512 blocks, or if no peer serves
    the next block. It leads from the node's own state to one of the last three finalized ones, which
    all peers serve from memory, or else to a peer's stored snapshot. Its summary is verified against
-   a finalized header's `parent_state_root`, and [each other part](../docs/ledger.md#state-differences)
+   a finalized header's `parent_state_root`, and [each other part](state-difference.md)
    against the summary. If no peer serves one, sync continues with blocks, and asks again after 1 s of a stall.
    The state is applied only once headers link the target to the node's own finalized tip, unless that is genesis.
    If a quorum answers for 2 slots that it lacks those headers, the node continues like an empty one. It prunes its old
@@ -146,3 +146,25 @@ A node that restarts before it has written its new snapshot syncs its state agai
 | States kept for syncing peers | 2, until 20 s after their last request or this node's download, and for at most an hour | A state is served only while it is one of the last three. |
 | Timeout | 0.25 to 1.25 s by size, plus twice the peer's last latency, plus the backlog that it reports, up to a slot | Another peer is asked; an idle one is asked earlier. A silent or lying peer is asked last for 30 s. |
 | Requests passed between observers | 128 per peer, 1,024 in all, for a slot | Refused at once. |
+
+## The present import and its limits
+
+A proposal carries a manifest of payment batches, which the node normally holds and has verified.
+If the [missing batches](../docs/mempool.md#blocks) stop arriving, or the batches do not yield the header's
+`payments_root`, the node fetches the full body and verifies only the new signatures.
+
+Besides an [invalid](../docs/ledger.md#block-validity) block, the node refuses one without a quorum whose
+slot starts more than 2 s ahead of the clock.
+
+Missing ancestors are fetched as headers, then as bodies from several peers in parallel.
+
+After 32 bodies or 524,288 payments without a finality proof, a syncing node keeps only their state, and leaves them to backfill. Only finalized blocks are skipped, so a quorum has stored each of them.
+
+| Quantity | Limit | Beyond it |
+|---|---|---|
+| Forks | 32 leaves; 4 full blocks of payments, of at least the default size | The oldest leaf of the proposer with the most leaves is dropped. The head, the lock, justified blocks and their ancestors are exempt. |
+| Missing ancestors without a quorum | 65,536 | The block is refused. |
+| Response | 2,048 headers, 2,048 payments or about 1 MiB of a state | Further requests. |
+| Bodies in download | 32 blocks or 524,288 payments; backfill 16 or 131,072 | The rest waits. |
+| Queued requests of peers, per topic | 128 per peer, 1,024 in all, and one for headers from each peer | Refused at once. |
+| Read for one peer, per topic | 250 MB/s, which bounds its CPU time | The request waits; the least served peer goes first. |

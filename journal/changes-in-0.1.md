@@ -98,7 +98,7 @@ What each version added, changed and fixed. The [changelog](../CHANGELOG.md) has
 ### Added
 
 - The clients and the command line [ask other nodes](../docs/clients.md#failover) as soon as an answer or a block is overdue. TypeScript has `signPayments`.
-- Scenarios have [`clients = "wallets"`](../docs/scenarios.md#load), and run with [several load generators](../docs/scenarios.md#several-load-generators). `report.json` says if the generator fell behind.
+- Scenarios have [`clients = "wallets"`](../docs/scenarios.md#load), and run with [several load generators](../docs/scenarios.md#separate-machines). `report.json` says if the generator fell behind.
 - A node [measures its uplink](../docs/network.md#upload), and sends votes before blocks and blocks before new payments. Scenarios have the fault `bandwidth`.
 - Aggregation follows the measured uplinks, and [sheds in steps](../docs/aggregation.md#slow-uplinks). The status, the metrics and the dashboard show the rate and the step. `plan --link-mbit-s` predicts the load that an uplink carries.
 - `pay --file` prints its total, lists all invalid rows, and has `--dry-run`, `--expected-total`, `--skip-paid` and `--repeat`.
@@ -107,7 +107,7 @@ What each version added, changed and fixed. The [changelog](../CHANGELOG.md) has
 
 ### Changed
 
-- Large blocks are [executed](../docs/ledger.md#execution) three to four times faster, and a start loads and replays its state about eight times faster.
+- Large blocks are [executed](parallel-execution.md) three to four times faster, and a start loads and replays its state about eight times faster.
 - Blocks are [finalized sooner](../docs/aggregation.md#figures), most of all in large networks, which verify more proofs for it. `vote_piece_limit` and `confirm_piece_limit` now default to 128; lower them for less CPU and smaller receipts.
 - Block space, unexpired ids and new accounts are [shared by balance](../docs/mempool.md#fairness). A wallet can now create only as many accounts as its [allowance](../docs/memory.md#state-limits) covers. If a payroll needs more, give its payer more money or raise `max_new_accounts_per_slot`.
 - Above 32 nodes, [relays](../docs/mempool.md#batches) broadcast the batches. A submission is answered within 850 ms at any size.
@@ -163,7 +163,7 @@ For merchants and wallets:
 For testing:
 
 - `slotfin simulate --search` finds the [fault schedules](../docs/simulator.md#fault-search) with the highest lag and p99, `--shrink` reduces a failing scenario, and `--changes` draws changes of the validator set.
-- Scenario files take [`[[change]]`](../docs/scenarios.md#changes-of-the-validator-set), `slot_duration_ms`, `max_block_payments`, the state limits, and the Byzantine behaviors `false_prevote`, `flood`, `conflicting_batches` and `censor`.
+- Scenario files take [`[[change]]`](../docs/scenarios.md#scenario-files), `slot_duration_ms`, `max_block_payments`, the state limits, and the Byzantine behaviors `false_prevote`, `flood`, `conflicting_batches` and `censor`.
 - [Reports](../docs/scenarios.md#measures) have overdue payments, three more latencies, the checked share of time, and a `kind` for each violation.
 
 ### Changed
@@ -176,7 +176,7 @@ For testing:
 - A node whose validator keys are in no known set starts as an observer, with a warning, if it has peers. It was refused.
 - Peer connections use [BBR](../docs/network.md#wide-area-links).
 - The default [snapshot intervals](../docs/configuration.md#chain) grow with the state, so that snapshots write no more than blocks do.
-- Votes are signed with the arithmetic of `blst`, and x86-64 CPUs without AVX-512 IFMA verify payments with `ed25519-zebra`. Signatures and their validity are unchanged; the [costs](../docs/prover.md#measured-cpu-time) differ.
+- Votes are signed with the arithmetic of `blst`, and x86-64 CPUs without AVX-512 IFMA verify payments with `ed25519-zebra`. Signatures and their validity are unchanged; the [costs](payment-signatures.md#the-present-costs) differ.
 - Threads no longer request short time slices.
 - The clients and `slotfin genesis` refuse an account that is no valid public key.
 - The command line and the Rust client trust the system's certificate roots and `SSL_CERT_FILE`.

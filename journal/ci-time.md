@@ -93,3 +93,18 @@ At commit 58ab8a9, `.ci/run` passed from a fresh clone on 32 cores in 11 min 6 s
 crates and Debian packages already downloaded. The builds took 325 s and the 1,465 Rust tests 338 s. `soak.toml` and
 `a_fleet_at_50_mbit_s_takes_a_partition_a_change_and_a_burst` each ran for that whole time, while half of the cores
 were idle for the last minutes. They are the next to split.
+
+## The present schedule
+
+| Tests | Cores, with 8 or more | Priority | At a time |
+|---|---|---|---|
+| Virtual time: the simulator, the model check and the baselines | The upper half | Idle | One for two cores |
+| The overload scenario | The first two | Normal | |
+| The other scenarios on real processes | All but the first two | Normal | One for two cores |
+| All other Rust tests | All but the first two | Normal | One for each core that the scenarios leave |
+| The suites in `tests/` and `clients/` | All but the first two | Normal | One for four cores, counting nextest as one |
+
+With fewer than 8 cores, all tests share them, and only the priority protects the real-time tests.
+No test is retried.
+
+A reserved port is a UDP socket with the port's number on 239.255.0.1, also in the Python and TypeScript suites. `CHAIN_TEST_SEED_COUNT=600 cargo test -p slotfin-chain random_faults` runs more seeds of sync and restart faults than the default 40.

@@ -39,7 +39,7 @@ Cells are the median of three runs of 36 s on the busy machine, which inflates e
 
 TCP stays, and a path gets datagrams only while it is long and has loss. So clean paths, TCP proxies and closed firewalls keep their behaviour and their
 CPU cost, and sessions, quotas and order are untouched: the layer lies below the segments, and offsets identify the copies. The libraries are
-`quinn-udp`, `reed-solomon-simd` and `aws-lc-rs`. The [manual](../docs/network.md#lossy-paths) has the rules.
+`quinn-udp`, `reed-solomon-simd` and `aws-lc-rs`. The rules are [below](#the-rules-in-full).
 
 Repair shards alone over UDP cannot work, because the kernel withholds the segments behind a hole. Sending everything in both ways costs 2.3 times the bytes, so that is only the trial
 state, which needs no probe packets. The repair count is fixed for the tolerated 5%. It costs 25% for a proof, and four datagrams for a small message.
@@ -118,3 +118,13 @@ A chunk of `k` shards of up to 1,184 bytes gets `3 + (k + 2) / 5` repair shards.
 | Failure | A chunk that is not reported within 1.25 round trips and 150 ms is sent over TCP. |
 | Congestion | A path stays on TCP while its round trip exceeds its least one by over 50 ms and by over half. The least one rises by 1 ms a second, so a longer route counts as a queue for some minutes. A connection sends 1.25 to 2.5 MiB in a round trip. Repaired loss does not lower that, but three close timeouts halve it. Below 80 KiB, the path returns to TCP for 15 s, doubling up to 8 minutes. |
 | Memory | A connection holds at most 2 MiB of unreported chunks, and 4 MiB of received shards. Beyond 64 MiB of shards in all, each has an equal share of that. Set `net.core.rmem_max` and `wmem_max` to at least 4 MiB for the UDP socket. |
+
+## The present figures
+
+| 16 nodes, 4,096 validators, 3,000 tx/s, 200 ms and 5% loss each way | TCP alone | With datagrams |
+|---|--:|--:|
+| 504s for each 100 payments | 511 | 0 to 0.08 |
+| Acknowledgement p99 | 36 s | 0.47 s |
+| Finality p99, and lag | 13.4 s, 2 | 7.2 to 7.3 s, 1 |
+
+Measured with `scripts/bench-lossy-links scenarios/fleet/lossy-links.toml out` and 200,000 wallets, on 24 cores of an AMD EPYC.

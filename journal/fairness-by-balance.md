@@ -64,3 +64,25 @@ With two million equal wallets:
 A wallet of any balance may pay once a minute from a bounded reserve, up to three quarters of a
 resource. A node that has used less than half of its share by stake sees a lower fill level, so a flood
 at other nodes closes it only to the flood's own sender.
+
+## The present reserves and levels
+
+With the default limits, senders beyond their allowances share two reserves of new accounts:
+
+| Senders | At once | More in each day |
+|---|--:|--:|
+| All senders beyond their allowances, together; an eighth of it for the smallest | 4,096 | 2,700 |
+| In addition, all senders together, for one account of each in a day | 4,096 | 2,700 |
+
+Payments have no fees, so block space, unexpired ids and new accounts are shared by balance. A sender's
+*rank* is its use of a resource since the last finalized block, divided by its share of all money. The higher the rank,
+the lower the fill level at which the sender is refused. A flood thus stops at its own level, and splitting or moving
+its money gains nothing. With two million equal wallets:
+
+| Sender | Is refused from a backlog of |
+|---|--:|
+| A wallet's first payment in a slot | 1.4 blocks |
+| A wallet's 3,000th | 1.0 |
+| One wallet's money in 10,000 wallets that flood | 0.94 |
+
+A wallet of any balance may also pay once a minute, from a bounded reserve.

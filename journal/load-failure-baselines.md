@@ -76,3 +76,15 @@ Each network runs the tree and then the flat job, which saves a start-up for eac
 | Finalized | Slots that were final by the end of the last one |
 | Max lag | The current slot minus the finalized checkpoint's slot |
 | Largest aggregate, Lane wait | The baseline's largest job, in votes and wall time; the longest wait of an aggregation job for the prover |
+
+## The present baselines
+
+A baseline replaces only the aggregator: it proves a slot's votes in one job, and has no confirm round. The `slotfin` binary does not contain the baselines.
+
+| Case | Baseline | What happens | What slotfin does |
+|---|---|---|---|
+| `flat-2000`, `flat-4096` | The slot's aggregator proves as many votes as fit in 800 ms. | All votes would take 2.5 s or 5.0 s, so it proves 547. No slot reaches two thirds, while every slot gets a block. | Splits the votes over all provers, and merges the proofs. |
+| `shared-lane` | Every node proves all 4,096 votes. A proposer waits for its own proof on the same first-come lane. A node whose head is more than 4 slots old neither votes nor proposes. | The lane is busy when the slot starts, so proposals are missed. The head then ages until the guard stops all votes and proposals. The halt lasts although the lanes are idle. | Reserves the proposer's lane. No duty waits for a proof (R12) or depends on the head's age. |
+| `backlog` | The live node with the lowest index proves all 1,536 votes. Votes for a node that is down are delivered when it returns, and proved in order of arrival. | Node 1 keeps finality going while node 0 is paused for 60 s. Node 0 then resumes its duty behind 15 old jobs, so finality stalls *after* the pause. | Drops old votes undecoded, and pulls the latest certificate (R13). |
+
+`cargo test -p slotfin-baselines` runs the same cases in virtual time.

@@ -57,3 +57,21 @@ The checks follow each epoch's set. On processes, a share in a fault's `target` 
 In the simulator, a node that exits for lack of the active version is down until its next `switch_build`. On real processes that exit fails the run.
 
 After the load, the run waits until every payment is decided and every node has had time to recover. It then reads every node's chain, up to 900 payment statuses and the 100 busiest balances from every node, and up to 100,000 other balances from one node each.
+
+## The present jobs, followers and changes
+
+A *transaction job* is a split, a payroll, a spend by several sets of signers, a rotation, a freeze, a seizure, a mint or a burn. Jobs need `protocol_version` 6, and the last four need `set_roles`. They race, so any refusal is allowed, and they are left out of the latencies. They use [allowances](../docs/memory.md#state-limits), so long runs need few `wallets`.
+
+With `[[follower]]` entries, the merchants of `clients = "wallets"` wait only at followers. These run on one machine only, and are no target of faults. A block that differs or never arrives fails the run.
+
+A joining node has the mean number of validators of genesis by default, each with the mean stake. With `expect_refused`, no node joins, and the run fails unless the change is refused. A change that has not taken effect 11 slots after the load fails the run.
+
+Several generators run like this:
+
+```sh
+# On generator $G (0, 1), with the client's --clients and --capacity-tps:
+slotfin scenario generator run.toml --hosts a,b,c --start-time-ms $T --generators x,y --generator-index $G --dir work
+
+# On the client:
+slotfin scenario run run.toml --hosts a,b,c --start-time-ms $T --generators x,y --out out
+```

@@ -130,3 +130,7 @@ Nodes admit payments concurrently, so they [grant](../docs/mempool.md#grants) up
 others replicate no batch that exceeds a limit by a sixteenth, or its origin's rate by a slot. They
 [pass over](../docs/protocol.md#faulty-proposers) a block that exceeds a limit by an eighth or creates eight times the rate.
 That block is still finalized if no other is proposed.
+
+## The present sizes
+
+A state at both default limits takes 570 MiB. The payment pool has at most six full blocks; below the default block limit, up to two for each node. In the send queues, a broadcast counts once, and the longest queues drop first. An HTTP connection takes 32 KiB, or 56 KiB with `api.tls`. The allocator keeps freed memory for about 10 s.

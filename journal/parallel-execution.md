@@ -43,7 +43,7 @@ Without AVX-512, on another quiet machine (28cd368, three alternating runs, four
 | 2,000 | old | 669 to 784 | 343 to 401 | 764 to 886 | 1,989 to 2,324 | 275 to 399 |
 | | new | 513 to 613 | 296 to 361 | 606 to 708 | 1,672 to 1,790 | 285 to 320 |
 
-So the index alone gains about a fifth on arrival, and the wide hash another fifth. Finalization now also records [which accounts changed](../docs/ledger.md#state-differences).
+So the index alone gains about a fifth on arrival, and the wide hash another fifth. Finalization now also records [which accounts changed](state-difference.md).
 
 With 600,000 payments on 8 cores (single runs), building went from 633 to 138, storing from 1,630 to 154 and the state root from 177 to 29. Without the early writeback, storing took 228.
 
@@ -105,3 +105,10 @@ With four nodes, 150,000 tx/s passed twice, at 6.07 and 5.93 s. An earlier run f
 **The target of 400 ms less is missed**: the pairs differ by 261, 314 and 384 ms. Only about 110 ms of that precede the vote, and the rest is from aggregation. We had expected 320 ms from execution, because the prototype's machine took 1 µs a payment, where these take 0.7 under load. A block that took no time at all would gain another 220 ms.
 
 Two other comparisons of 60 s gave more: 6.27 against 6.78 s at 860d765, and 6.22 against 38.5 s where one machine was slow and 6266c6c failed. In the latter the new pool used 2.16 cores, because it verified each batch of 64 payments by itself. With a shortest period of 10 ms between signature checks it uses the 1.9 above, on other machines, and the median acknowledgement takes 28 ms instead of 21.
+
+## The present design
+
+From 32,768 payments on, a block is executed on up to 8 threads. The balance updates, transactions and the check for repeated
+ids still run in order, so no result depends on the threads.
+
+The [national load](national-load.md#the-serial-phases-of-a-large-block) has the latest times of the stages.

@@ -75,3 +75,19 @@ origins in one packet. With samples, the packets that a node handles therefore d
 with a slow uplink uses a relay in a small network too. A relay is not trusted: if it drops a batch or
 crashes, the origin repeats that batch, directly or through another, and then avoids it.
 Up to 128 nodes, an origin sends small batches directly for 8 slots after a repetition, and while over a sixth of stake is unreachable.
+
+## The present design
+
+| | Up to 32 nodes | Up to 128 | Above |
+|---|---|---|---|
+| An origin sends a batch to | every member | one *relay* | one relay |
+| It is confirmed by | every member | every member | the nodes of a *sample* |
+
+**Relays.** About two nodes of each region broadcast the batches of many origins in one packet, every 50 to 100 ms.
+A relay is not trusted: if it drops a batch, the origin repeats it and avoids that relay.
+
+**Samples.** For each batch, the origin secretly draws about 22 nodes by stake and asks them. It asks
+more if some do not confirm. With a probability of at most 3 in a million, it acknowledges a batch that
+no more than a third of stake would confirm.
+
+Batches that a proposal waits for are verified first, and those beyond their sender's share by stake last. A relay also has the shares of the origins that it carries.

@@ -122,3 +122,24 @@ including the backlog at its end, so `max_block_payments` is again the limit.
 
 - A cache of decompressed keys. A hit saves one square root, but the senders are spread widely.
 - Four square roots at once with AVX2, which needs field arithmetic of our own.
+
+## The present costs
+
+`cargo bench -p slotfin-crypto --bench payments`, µs for each payment on one core of an AMD EPYC:
+
+| Median of 3 runs, busy machine | With IFMA | Without |
+|---|--:|--:|
+| Verify alone | 23.0 | 49.5 |
+| Verify in batches of 4 / 64 / 1,024 | 23.9 / 12.6 / 8.6 | 39.2 / 34.7 / 20.7 |
+| Batches of 1,024 with one invalid signature | 29.0 | 67.7 |
+| Batches of 64 with only invalid signatures | 100.9 | 265.3 |
+
+For comparison, `--bench cost` gives these times of votes and proofs with the `reference` profile, on one core of a busy AMD EPYC (Zen 5):
+
+| Job | CPU time, ms |
+|---|--:|
+| Proving 2,000 raw votes | 2,500.0 |
+| Merging 4 children of 500 signers | 765.0 |
+| Verifying a leaf of 500 signers | 22.0, of which BLS 2.3 |
+| Verifying 250 raw votes | 29, all BLS |
+| Signing 256 votes (`--bench signing`) | 29 |

@@ -71,3 +71,14 @@ So a mixed network costs nothing measurable. The file itself, which restarts 16 
 - Live members with over a sixth of stake can defer an activation for ever. A change can remove them first.
 - Verifiers of 353a9c9 refuse every receipt after an activation, because its handover names `protocol_version`.
 - Nothing checks mechanically that a release keeps the encodings of version 5, apart from the hello's fixed bytes. `scenarios/rolling-upgrade.toml` with the previous release as an `executable` is the test to run before a release.
+
+## The present rules for a release
+
+- **R21 Activation.** A proposer leaves the change out, and the pre-vote passes over its block, while reachable nodes with the version hold at most two thirds of stake, or reachable nodes without it hold over a sixth. A node without it never imports that block. Once it has verified the block's finality, it exits with code 5 and stores nothing of it. From the first vote for that block, the [fault model](../docs/protocol.md#fault-model) counts nodes without the version as absent. The thresholds leave a sixth of stake for nodes that were unreachable, or that stop or are rolled back later.
+
+Every release keeps these rules, so that it can replace the previous one node by node:
+
+- It executes and decodes all versions since 5, and sends and stores only the encodings of its epoch's version. A message that older releases lack goes only to sessions that support it (`Outgoing::to_supporting_nodes`).
+- The handshake and the handover proof keep their encodings.
+- The [data format](../docs/storage.md) rises only with the version: when the node first votes for the activating block, or stores it or its handover.
+- Receipt verifiers ignore unknown parameter names. Nodes and `slotfin change` refuse them.

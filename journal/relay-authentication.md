@@ -55,3 +55,14 @@ In the simulator, random seeds 0 to 999 passed, and the report of `fleet/regions
 
 An origin's queued packets beyond 512 KiB, or less with over 8 children, wait behind the relay's own packets and
 behind smaller backlogs of the same priority. Such control packets count as votes.
+
+## The present design
+
+A packet may carry a relay tree. A node accepts it only from its parent in that tree, and forwards it
+undecoded to its children (at most 128). Pieces are relayed above 21 nodes, batches above 32, and a
+proposal if its direct copies would exceed 512 KiB. Pieces and proposals have one tree in each
+[region](../docs/aggregation.md#the-planner).
+
+The origin signs the chain id, topic, slot, padding size, body hash and tree with its identity key.
+Every hop verifies the signature before it delivers or forwards. Verification quotas and the blame
+for invalid contents therefore go to the origin, never to a relay.

@@ -97,3 +97,32 @@ Valid batches cost the same. A batch with an invalid signature costs about twice
 send one, so only submissions pay that, and we preferred the library's verification equation to our own.
 
 **Time slices** needed `unsafe` code, and [no gain was established](acknowledgement-latency.md).
+
+## The present design
+
+An effect sends a packet, passes an input to a state machine, queues blocking work or stops the node. The node and the simulator share these parts of `core`:
+
+| Part | Decides |
+|---|---|
+| `LockedDirectory`, `InitializedDirectory` | The start-up sequence: which directories are refused, whether one was rolled back, and how the state machines are restored |
+| `Effect` | Where each output of the replica, the chain and the pool goes |
+| `Work`, `WorkerQueue` | Which queue runs an item, with how many threads, and what a full queue does |
+| `Signer` | Whether a signature is released. It applies R5 itself, whatever the replica requests: the guard, the fsync, the audit line, and only then the signatures. |
+
+In a node each state machine has one thread. The [simulator's page](../docs/simulator.md#what-is-not-simulated) lists what only a node runs. Tests wrap a node in an `Interceptor`, which sees every effect and received packet. A [follower](../docs/followers.md) is the chain and the API alone.
+
+`Replica` routes inputs between parts with private state. Three of them decide how a round proceeds:
+
+| Part | Decides |
+|---|---|
+| `VoteRound` | The phase of this node's vote in a slot |
+| `Pacer` | The deadlines of a slot |
+| `ControlPlane` | The recipients and route of each control message, including [digests](../docs/protocol.md#digests) |
+
+One vote passes through these parts:
+
+1. The replicas agree on a block in the pre-vote. Meanwhile each node signs and proves its own votes for it. They stay sealed in a `PreparedPartial`, which has no encoding.
+2. The `Signer` applies the `SigningGuard`, fsyncs the watermarks, and releases one signature for each validator.
+3. `aggregation` opens the leaf with them, merges the leaves on other nodes and broadcasts the top proofs.
+4. The `Tally` of each node forms a certificate, and the replica has the chain save it as the lock.
+5. Once a quorum's statuses report that lock, `LeaseProtocol` issues the `SigningPermit` of the confirm vote, and the confirm round repeats steps 2 to 4 with leaves that were proved during step 3. Its certificate is the finality proof.

@@ -89,3 +89,31 @@ The simulator also lacks the real machines' pauses, which make [the slowest host
 | Connections | Closed 2 to 6 s into a partition or a pause, which drops their packets; reopened within 1 s and four round trips. A paused node reads what arrived until then. |
 | Disks | An fsync takes 1 to 5 ms, and up to 50 ms in 1% of cases. Half of all kills are power losses that interrupt queued writes and drop or tear unsynced ones. |
 | Processes | The node's [start-up sequence](../docs/architecture.md#core-and-drivers) and boot id guard. A rollback without `detected` restores the audit log too. |
+
+## The present model, and what it omits
+
+| Part | Model |
+|---|---|
+| Signatures | Checksums. A changed message or a claimed non-signer fails verification. |
+| CPU | A node's threads share its cores by priority. Proofs cost what the profile says; packets, signatures and block execution have fitted costs. |
+| Links | Ordered streams with delay and loss, behind the node's real [upload scheduler](../docs/network.md#upload). A partition or a pause closes connections after 2 to 6 s. |
+| Disks | An fsync takes 1 to 5 ms, and rarely up to 50. Half of all kills are power losses that drop or tear unsynced writes. |
+| Payments | A sample of the load, over at most 1,024 wallets. Blocks shrink by the same scale, which the report states; links carry the full size. |
+
+| Part | Absent |
+|---|---|
+| CPU | HTTP, timers, and other programs on the machine. The fitted packet costs are those of tunnelled links, and too high for loopback. |
+| Threads | Races inside a node, and the priorities between a thread's input channels. Each input is handled completely before the next. |
+| Transport | TLS, framing and receive quotas; TCP congestion control and download limits; forged origin signatures |
+| Processes | More than two with one identity; observers other than joining and leaving nodes; a node learning its index |
+| State | Its size, and with it the duration of start-up and state sync; memory use; the background scrub |
+| Clients | The HTTP server with its limits and its refusals on a stale node; receipts and event streams; delay on the clients' links |
+
+The weight scales the CPU time of control packets and batches, and the timeouts. It does not scale
+the bytes on links, the plans or the proofs. It needs more than 32 nodes, and higher weights are
+[too pessimistic](simulator-speed.md#weighted-nodes). Confirm a result on the full network.
+
+The [history checks](../docs/scenarios.md#checks) apply. In addition, no node may exit by itself or lose its
+finalized block in a restart, no kill may set the `data_loss` flag, and each node must have its whole
+history at the end. No operator accepts a checkpoint, so a run in which over a third of stake has
+that flag ends in a halt, and need not complete its payments, changes and histories.

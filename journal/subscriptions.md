@@ -6,7 +6,7 @@ So the first step was an adversary. `faulty_prover` keeps its duties and release
 
 **Cause.** Publishing was the senders' job, and a sender cannot know who has received what. A host announced a counted piece to a share of the nodes, and trusted the other hosts of that piece for the rest. A collector trusted the host. An origin answered 32 pulls, whoever sent them. Each of those assumptions names nodes that the adversary can choose.
 
-**Decision.** The receiver asks. A node that lacks a quorum after the planned time subscribes to about 16 publishers with its counted signers, and they offer what adds to those ([rules](../docs/aggregation.md#subscriptions)). The invariant is simple: a host or collector drops votes only for a piece that it has verified, and it offers every such piece. Honest nodes form a random graph of degree 11, so a piece reaches all of them in about three hops. The hosts' offers are deleted.
+**Decision.** The receiver asks. A node that lacks a quorum after the planned time subscribes to about 16 publishers with its counted signers, and they offer what adds to those ([rules](#the-steps)). The invariant is simple: a host or collector drops votes only for a piece that it has verified, and it offers every such piece. Honest nodes form a random graph of degree 11, so a piece reaches all of them in about three hops. The hosts' offers are deleted.
 
 Three details follow from "no peer can spend another's share":
 

@@ -119,3 +119,35 @@ keeps the lag limit on lossy paths without datagrams.
 |---|---|
 | `loss_percent` | Each 1,448-byte segment is lost with this probability, and delays the stream by a round trip, or by a retransmission timeout (200 ms plus a round trip, doubling) if no segment follows it. The congestion window is not modelled, so real loss costs more throughput. A datagram is dropped with this probability. |
 | `upload_mbit_s` | Caps the total upload, repair shards included. Connections share it equally, behind a queue of 50 ms. |
+
+## The present classes, limits and timeouts
+
+| Class | Topics and their largest body | Send queue for a peer | Unprocessed from a peer |
+|---|---|--:|--:|
+| control | `Control` 2 MiB, `PartialControl`, `PaymentControl` 1 MiB | 8 MiB | 2 MiB |
+| consensus | `Partials`, `Certificates` 8 MiB | 64 MiB | 16 MiB |
+| payments | `Payments` 8 MiB | 32 MiB | 16 MiB |
+| chain | `Blocks`, `Sync` 15 MiB | 32 MiB | 16 MiB |
+
+- Sending never blocks. A full queue drops its oldest packets. The [memory budget](../docs/memory.md#budget)
+  bounds the queues of all peers together.
+- A connection is not read while its peer is over the quota or over 10,000 frames a second.
+- Votes and proofs older than the previous slot are dropped when they leave the send queue, and by
+  the receiver from the frame header alone.
+- Votes and proofs are padded to the sizes of the [modelled prover](../docs/prover.md). The padding is
+  encrypted and sent, and counts toward a peer's limits, but is never stored.
+
+| Event | Reaction |
+|---|---|
+| Connection refused or closed | Redial after 50 ms, doubling up to 800 ms. A host name is resolved again after 5 s. |
+| Data gets no acknowledgement for 2 to 6 s, or the peer reads nothing for 10 s | The connection is replaced. |
+| A handshake takes 5 s | It is dropped. |
+| More than 128 handshakes, plus four for each peer | The address with the most loses one. |
+
+The timeouts grow with the network.
+
+Each side offers the ALPN names `slotfin/N` and `slotfin/N.R` for each [protocol version](../docs/epochs.md#protocol-versions) and *revision* that it supports, and the session gets the
+highest common ones. A revision adds optional messages, and needs no activation; revision 1 adds address records. Each then sends a hello (highest version, chain id, boot id, start time, uptime, traffic
+class, session id, epoch, program version), and accepts or refuses the other's. A peer without ALPN
+or with another chain id is refused with a warning. If either side refuses the other's identity, the one
+in the later epoch sends the next handover proof and closes the connection.

@@ -161,3 +161,10 @@ The lag limit needs a vote round that ends within its slot. At 4,096 validators 
 round, and proving takes about 1 s. The other 3 s of a 4 s slot thus need **5 Mbit/s** of payload, at which the simulator keeps a lag of 3 without faults or load.
 With headers and its own margins, the planner fits a round into its slot **from 7 Mbit/s**. On a slower link, use longer slots or fewer validators.
 [`slotfin plan`](../docs/aggregation.md#the-planner) prints the minimum of any network as `min_link_mbit_s`.
+
+## The present order of the queue
+
+1. Control packets and requests, which never wait.
+2. Votes and proofs, one copy at a time.
+3. Answers (blocks, states, certificates, proofs and a proposal's batches), and then new batches, backfill and the repair
+   of other batches. While both wait, answers get 15 bytes of 16. Delayed batches make the node [refuse payments](../docs/mempool.md#flow-control).
