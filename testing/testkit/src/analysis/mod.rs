@@ -48,7 +48,7 @@ pub struct CheckOptions {
     pub fault_windows_file: Option<PathBuf>,
 }
 
-/// The contents of `report.json` for real processes. `docs/scenarios.md` describes each key.
+/// The contents of `report.json` for real processes. `docs/scenarios.md` describes the main keys.
 #[derive(Clone, Debug, Serialize)]
 pub struct RunReport {
     /// The verdict and the headline measures.
