@@ -1,6 +1,9 @@
 //! Size, rate, connection and time limits.
 
-use std::num::NonZeroU32;
+use std::{
+    num::NonZeroU32,
+    time::{Duration, Instant},
+};
 
 use futures_util::future::join_all;
 use slotfin_api::ApiConfig;
@@ -16,6 +19,8 @@ use crate::{
 };
 
 const SHORT_TIMEOUT_MS: NonZeroU32 = NonZeroU32::new(100).unwrap();
+/// How long the server discards the rest of a refused request.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn send_bytes(server: &TestServer, request: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(server.address).await.unwrap();
@@ -39,11 +44,25 @@ async fn a_client_that_sends_a_whole_oversized_body_still_reads_its_413() {
     {
         let request =
             format!("POST /v1/payments/batch HTTP/1.1\r\n{framing}{}", " ".repeat(8 << 20));
-        let response = read_until_closed(send_bytes(&server, request.as_bytes()).await).await;
-        assert!(
-            response.starts_with("HTTP/1.1 413") && response.contains("too_large"),
-            "{response}"
-        );
+        // A reset is correct only if a pause of the host has used up `LINGER_TIMEOUT`.
+        wait_until(async || {
+            let (start, mut response) = (Instant::now(), String::new());
+            let mut socket = TcpStream::connect(server.address).await.unwrap();
+            let exchange = async {
+                socket.write_all(request.as_bytes()).await?;
+                socket.read_to_string(&mut response).await
+            };
+            if let Err(error) = exchange.await {
+                assert!(start.elapsed() >= LINGER_TIMEOUT, "{error}");
+                return false;
+            }
+            assert!(
+                response.starts_with("HTTP/1.1 413") && response.contains("too_large"),
+                "{response}"
+            );
+            true
+        })
+        .await;
     }
 }
 

@@ -10,6 +10,9 @@ use crate::{
     harness::{TestNode, bind_listener, get_identity, make_packet, make_spec, wait_until},
 };
 
+/// No timeout of the transport ends a session sooner.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Each node dials the other through that one's forwarder. Node 1 is the dialer of the session.
 fn start_nodes(mode: Mode) -> (Vec<TestNode>, [Forwarder; 2]) {
     let (spec, listeners) = (make_spec(2), [bind_listener(), bind_listener()]);
@@ -61,10 +64,13 @@ fn the_accepting_side_replaces_a_silent_data_connection_before_the_dialer_s_keep
     nodes.iter().for_each(assert_no_disconnection);
 }
 
+fn has_disconnected(node: &TestNode) -> bool {
+    node.inboxes.control.try_iter().any(|event| matches!(event, ControlEvent::Disconnected(_)))
+}
+
 #[track_caller]
 fn assert_no_disconnection(node: &TestNode) {
-    let mut events = node.inboxes.control.try_iter();
-    assert!(!events.any(|event| matches!(event, ControlEvent::Disconnected(_))));
+    assert!(!has_disconnected(node));
 }
 
 #[test]
@@ -80,12 +86,18 @@ fn one_lost_handshake_of_a_data_connection_does_not_end_the_session() {
 
 #[test]
 fn a_crossed_dial_does_not_end_the_preferred_dialer_s_session_however_late_it_starts() {
-    let (nodes, forwarders) = start_nodes(Mode::VerdictWithheld);
-    nodes[1].assert_events(&["Connected(NodeIndex(0))"]);
-    std::thread::sleep(Duration::from_millis(600));
-    forwarders.iter().for_each(|forwarder| *forwarder.initial_mode.lock() = Mode::Forwarding);
-    nodes[0].assert_events(&["Connected(NodeIndex(1))"]);
-    forwarders[0].set_mode(0, Mode::Forwarding);
-    wait_for_delivery(&nodes);
-    assert_no_disconnection(&nodes[1]);
+    // A disconnection is correct only if pauses of the host have used up `MIN_STALL_TIMEOUT`.
+    wait_until(|| {
+        let start = Instant::now();
+        let (nodes, forwarders) = start_nodes(Mode::VerdictWithheld);
+        nodes[1].assert_events(&["Connected(NodeIndex(0))"]);
+        std::thread::sleep(Duration::from_millis(600));
+        forwarders.iter().for_each(|forwarder| *forwarder.initial_mode.lock() = Mode::Forwarding);
+        nodes[0].assert_events(&["Connected(NodeIndex(1))"]);
+        forwarders[0].set_mode(0, Mode::Forwarding);
+        wait_for_delivery(&nodes);
+        let is_connected = !has_disconnected(&nodes[1]);
+        assert!(is_connected || start.elapsed() >= MIN_STALL_TIMEOUT);
+        is_connected
+    });
 }
