@@ -24,8 +24,10 @@ struct Experiment {
     is_answer: bool,
     /// The stake of each of nodes 5 to 8. The others have 100.
     last_stake: u64,
-    /// What the link's queue adds to small packets while a socket has data.
+    /// What the link's queue adds to small packets.
     queue_delay_ms: u64,
+    /// Whether the queue empties with the sockets, which a status in each `STATUS_PERIOD_MS` shows.
+    can_drain: bool,
     /// The period in which the writers' threads run.
     timer_period_ms: u64,
 }
@@ -36,6 +38,7 @@ const FULL_LINK: Experiment = Experiment {
     is_answer: false,
     last_stake: 100,
     queue_delay_ms: 50,
+    can_drain: false,
     timer_period_ms: 1,
 };
 
@@ -64,6 +67,9 @@ impl Experiment {
     fn measure_link(&self) -> (u32, u64) {
         let mut egress = self.create_egress();
         let (mut sockets, mut markers) = (BTreeMap::<ConnectionId, u64>::new(), VecDeque::new());
+        if !self.can_drain {
+            push_packet(&mut egress, 0, 1..NODE_COUNT, Topic::Control, 100);
+        }
         for now_ms in 0..self.times_ms.end {
             if now_ms == self.times_ms.start {
                 let packet = Packet::new(Topic::Partials, Slot(0), &now_ms).pad_to(4 << 20);
@@ -71,7 +77,7 @@ impl Experiment {
                 let peers = self.recipients.clone().map(NodeIndex).collect();
                 egress.push_frame(now_ms, peers, Frame::new(packet, 4 << 20));
             }
-            if now_ms % STATUS_PERIOD_MS == 1 {
+            if self.can_drain && now_ms % STATUS_PERIOD_MS == 1 {
                 push_packet(&mut egress, now_ms, 1..NODE_COUNT, Topic::Control, 100);
             }
             while let Some((_, peer, marker)) =
@@ -89,7 +95,11 @@ impl Experiment {
                     continue;
                 }
                 egress.record_write(id, byte_count);
-                let delay_ms = self.queue_delay_ms * sockets.values().sum::<u64>().min(1);
+                let has_queue = match self.can_drain {
+                    true => sockets.values().any(|byte_count| *byte_count > 0),
+                    false => self.times_ms.contains(&now_ms),
+                };
+                let delay_ms = if has_queue { self.queue_delay_ms } else { 0 };
                 let receive_time_ms = now_ms + delay_ms;
                 markers.extend(permit.marker_id.map(|marker_id| {
                     let marker = MarkerAcknowledgement { marker_id, receive_time_ms };
@@ -117,7 +127,8 @@ fn sockets_that_are_blocked_behind_a_queue_lower_the_estimate_to_just_below_thei
 /// The smallest delay to each peer includes the queue, until the node lets the link drain.
 #[test]
 fn a_link_that_is_full_from_the_start_of_its_sessions_is_measured() {
-    let experiment = Experiment { times_ms: 0..2_500, is_answer: true, ..FULL_LINK };
+    let experiment =
+        Experiment { times_ms: 0..2_500, is_answer: true, can_drain: true, ..FULL_LINK };
     let (mbit_s, _) = experiment.measure_link();
     assert!((19..=24).contains(&mbit_s), "{mbit_s} Mbit/s");
 }

@@ -13,6 +13,10 @@ use crate::{
     recovery_tests::{get_status, run_fault, start_ready_cluster},
 };
 
+/// The answers of node 0 keep clocks plausible for 3 slots. In these seeds, the last round of those
+/// slots ends over 12 s after the stop.
+const LATE_HALT_SEEDS: [u64; 2] = [1_639, 4_502];
+
 /// The verdict of node 0, from its view of its peers and the nodes that each of them reaches.
 fn check_stop(cluster: &Cluster) -> bool {
     let list_peers = |node: usize, is_selected: fn(&PeerReport) -> bool| -> Bitfield {
@@ -43,17 +47,23 @@ fn run_stop(seed: u64) -> (bool, bool) {
         run_fault(cluster, FaultKind::Kill {}, &[0], duration_ms);
         (1..node_count as usize).map(|node| get_status(cluster, node).finalized.round).max()
     };
-    // The answers of node 0 keep clocks plausible for 3 slots, whose rounds may end later.
-    let [first_round, last_round] = [20_000, 24_000].map(&mut run_without_node);
-    (may_stop, last_round > first_round)
+    let rounds = [12_000, 8_000, 16_000, 8_000].map(&mut run_without_node);
+    let is_finalizing = rounds[3] > rounds[1];
+    let is_expected = is_finalizing || LATE_HALT_SEEDS.contains(&seed);
+    assert_eq!(rounds[2] > rounds[0], is_expected, "seed {seed}, from 12 to 36 s: {rounds:?}");
+    (may_stop, is_finalizing)
 }
 
 /// In the last seeds, a node's quorum includes a peer that signs nothing. The chain survives three of
 /// those stops.
 #[test]
 fn the_stop_check_refuses_exactly_the_stops_that_halt_the_chain() {
-    let results: Vec<_> =
-        (0..24).into_par_iter().chain([192, 201, 230, 1_639, 4_502]).map(run_stop).collect();
+    let results: Vec<_> = (0..24)
+        .into_par_iter()
+        .chain([192, 201, 230])
+        .chain(LATE_HALT_SEEDS)
+        .map(run_stop)
+        .collect();
     let count_results = |expected| results.iter().filter(|result| **result == expected).count();
     assert_eq!(count_results((true, false)), 0, "{results:?}");
     assert_eq!(count_results((false, true)), 0, "{results:?}");
