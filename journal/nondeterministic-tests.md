@@ -60,14 +60,10 @@ change, and fails its limit of 12 s without.
 | Schemathesis put heights, slots and times from responses into later requests, despite its seed | Comparing the requests of two runs | Only its stateful phase uses responses. The requests for statements, changes and handovers are now equal in two runs. |
 | With `max_connections` of 1, a test's request for the metrics could replace the connection under test | 6 of 80 with aimed freezes | A limit of 16, and an assertion on the count of connections: 0 of 160 |
 | A pause of the process counted toward the peer's stall timeout | Aimed freezes, and reading | The halves of the timeout are separate timers |
+| Several freezes used up a timeout of the product in the tests of a crossed dial and of a 413 | 5 of 14 and 1 of 8 with aimed freezes | [An attempt is repeated if it has outlasted that timeout](review-of-changed-tests.md#two-tests-that-failed-under-freezes) |
 
 Nine simulations gave identical reports in separate processes with 1 and 7 threads. That was not compared across CPU features.
 
 ## Open
-
-These fail only if several freezes of over 1.5 s hit a test of a second or less, because they then reach a timeout of the product:
-`a_crossed_dial_does_not_end_the_preferred_dialer_s_session_however_late_it_starts` (5 of 14 with aimed freezes, also after the change of the stall
-timeout) and `a_client_that_sends_a_whole_oversized_body_still_reads_its_413` (1 of 8).
-Neither failed in another mode.
 
 The scenarios kept the lag limit through freezes of up to 4 s, so the checker does not measure stalls of its host. A longer stall can fail them.
