@@ -43,3 +43,7 @@ One machine of eight cores sent all payments, each as a request of its own. At t
 The machines differed between the runs: the verifiers, whose work is fixed, took 8% less too.
 
 **The metrics cost 115 ms a slot.** The scenario's host scrapes each second, and each peer's series had a collector that validated and hashed its description. They are now encoded directly. 5,000 such series take 3.8 ms instead of 10.5, with identical text (best of 30, development profile).
+
+## 1,000 nodes with five load generators
+
+**Question.** With the load delivered, do 1,000 real nodes keep finalizing through the cut at 9,000 tx/s? And what do the control traffic's back-off, the leaves' shorter wait and the tolerance of false omissions gain? None of these acts below 132 nodes, and the collapse needed 1,000.
