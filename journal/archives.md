@@ -58,3 +58,29 @@ Release build, 4 cores of a machine with a load average of 30 to 110, Caddy on l
 
 Export does 0.8 million payments a second on one thread, 270 times the customer's load, so it was left single-threaded. Empty blocks cost 1.6 ms of CPU for each proof,
 so a year with a proof in every block takes 3.5 hours to verify. The 50 s run used 27 s of CPU against 21 s, and its cause was not traced.
+
+## The present format
+
+This is format 1. Later releases keep reading it. Records, headers, runs and proofs are encoded as in a
+[data directory](../docs/storage.md#formats), except that a run holds every key in full.
+
+| Path | Content |
+|---|---|
+| `archive.json` | The only file that changes: `format`, `chain_id`, `first_height`, `height` and `root` of the last block, `handover_count`, and `files`, each with `last_height`, `last_slot` and `table_offset`. Unlisted files are ignored, and the next export replaces them. |
+| `genesis.json`, `accounts.bin` | Copies, with which the blocks determine every state |
+| `handovers/<epoch>.handover` | One record with the handover that ends the epoch |
+| `blocks/<first height>.blocks` | The records of each block, then the table. A file ends with the first proof from its 1,000th block on, or with the last proof of an export. |
+
+Numbers in names have 12 digits. `archive.json` and a table have at most 16 MiB, which is over 200,000 files or 100,000 blocks.
+
+| Record | Payload |
+|---|---|
+| Fingerprints | Bytes 4 to 7 of the id of each entry |
+| Body | The number of entries (u32), one run of them, and the signed change of a terminal block |
+| Proof (optional) | A checkpoint of the block, and the certificate that finalizes it |
+| Table | For each block, its header and four offsets (u64): of its three records, and of their end |
+
+An id names its expiry slot, so a receipt needs `archive.json`, one or two tables, the fingerprints of at most 151
+blocks, one body and one proof.
+
+On the chain of 14.4 million payments above, `receipt fetch --archive` took 41 ms over HTTP.

@@ -30,3 +30,11 @@ Zeros count as unwritten bytes, since the log is not fsynced. The test tears a l
 ## Writing the log
 
 Lines are appended without an fsync. A file that does not end with an audit line is refused and left unchanged.
+
+## The present format
+
+A line is `{"kind": "proposal", epoch, validators, slot, root}` or `{"kind": "vote", validators, slot,
+head, source_round, source_root, target_round, target_root}`. `validators` lists indexes in the
+line's epoch, which for a vote is the upper 32 bits of its rounds.
+
+A start reads the file with the suffix `.1` if the current one has no vote.

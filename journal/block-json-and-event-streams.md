@@ -43,3 +43,10 @@ Hyper does not poll a body while its socket is full, so a timeout inside a `Stre
 client that reads a byte now and then would hold its block indefinitely. Each body is therefore
 produced by a task with a timeout for each block. Old blocks in memory also draw on a budget of
 payments; the last three blocks skip that queue, so readers of history cannot delay live events.
+
+## The present details of the read routes
+
+- A stream that is idle for 5 s gets a `: keep-alive` comment. An unknown query parameter is refused on every route.
+- Waits end with `no_finality` as soon as the node has reached no quorum for a slot, before it is stale, so that their clients move to another node.
+- A page of a statement ends before history that is pruned, missing or not yet indexed. A node that lags behind a cursor, or behind a bound that has passed, waits or gives 503.
+- A handover in a receipt has about 360 bytes for each validator that its change lists.

@@ -66,3 +66,16 @@ Each peer adds 8 series. Bytes sent and received remain totals.
   apply. A node has one prover thread, up to four threads for signing, [four or more](../docs/aggregation.md#settings)
   for verifying proofs, up to three for the network and up to eight for other parallel work.
 - **Signals.** SIGUSR1 and SIGUSR2 have no effect. SIGXFSZ fails the write as on a full disk: exit code 1, with the file's name.
+
+## The present details of a deployment
+
+- The systemd unit waits up to 60 s for NTP.
+- `api.tls` speaks HTTP/1.1 and HTTP/2 over TLS 1.2 and 1.3. Keys of P-256, and RSA of at least 2,048 bits, work with every client.
+- A node needs no home directory. `data_dir` may be the root of a volume, and its other files may be read-only and symbolic links.
+- With half a core for each of 16 nodes with 4,096 validators, a fault can take the lag above 3 slots.
+- Pruning always keeps the last 151 blocks, those from the oldest snapshot on, and the header of each block (128 bytes).
+- While standard error blocks, a node queues 8,192 log lines, and then drops and counts the rest.
+- On Linux, consensus has priority over proof verification, HTTP, payment verification and snapshots.
+- A reload gives up on a file whose read blocks for 5 s. Loaded keys stay in memory until the node stops.
+- In the dashboard's timeline, solid bars are the node's measurements, and outlined bars the planned proof trees. A node cannot tell a mistyped id
+  from that of an expired payment, so its look-up reports both as not found.

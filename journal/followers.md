@@ -95,6 +95,12 @@ A candidate is unverified, so an upstream could make a follower execute any bloc
 whose candidate is not the next verified block announces none for 8 slots. An orphaned block, or one that only a descendant finalizes,
 therefore also costs 8 slots at the earlier delay.
 
+### With 16 nodes (49af36ec)
+
+`scenarios/followers.toml`, shortened to 100 s, with its burst of 9,000 payments a second and its pause: 16 nodes on one machine of 32 cores.
+In one run of 25 blocks, the largest delay was 121 ms at the first follower and 165 ms at the second of the chain. That run meets
+the target of 300 ms. It was not repeated, and not alternated with an earlier commit.
+
 ## Readiness after a rollback
 
 A follower was `ready` with any checkpoint within 2 slots of its clock. With an old or empty directory and a lagging upstream, that
@@ -147,5 +153,15 @@ directories, pruned upstreams and kills.
 - No run had a network between follower and upstream. A hop then adds at least half a round trip, and the transfer of 2.5 MB of proof.
 - Readers of `/v1/blocks` and of streams have no total rate, so many of them still compete with a validator's votes.
 - A follower whose upstreams have all lost the headers above its tip waits, where a node accepts a quorum's word that they are gone.
-- An upstream that refuses states and omits the blocks' own proofs makes a new follower hold its whole sync in memory, unless a good one is beside it.
 - A slow clock together with upstreams that all delay their proofs by as much cannot be detected.
+
+## The present routes and rules
+
+| Route | Answer | Limits |
+|---|---|---|
+| `GET /v1/finality?after_round=&wait_ms=` | The latest proof with its header, which may precede the upstream's fsync, once its round is later or the wait has ended. With `Prefer: candidate`, also the header of an executed block without a proof. | A wait of 120 s |
+| `POST /v1/sync` | Headers, a part of a block or of a state, a handover or the pending change | Requests of 1 KiB |
+
+Their bodies are binary, and clients share the two rates equally. A follower becomes `ready` by finalizing a checkpoint of a slot after its start,
+within 2 slots of its clock. Besides a node's rules, it is stale while a proof is over a slot ahead of its clock. It serves a block once headers link
+it to a verified proof of its current epoch, and both are fsynced. `backup`, `verify-data`, `archive export` and `export-balances` take its configuration file.

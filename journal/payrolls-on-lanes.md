@@ -94,3 +94,11 @@ client would have to search the payer's whole statement.
 
 **A symbolic link hid the records of an earlier release**, and its payroll was paid again. The check now covers the directory of
 each link's target. [A later test](fault-tests-of-lanes-and-history.md) added the directories that the earlier release's log names.
+
+## The present details of the commands
+
+- `pay --file` looks for an earlier release's records beside the file, and beside each payroll that `--state-dir` records. It also refuses a recorded
+  name of `--repeat`. Without these records, a paid file is paid again: the chain shows the same for it as for next month's payroll with equal rows.
+- Overlapping commands leave `declined` copies of rows in statements.
+- With `--json`, the result has `status` (`finalized`, `failed` or `undecided`), `row_count`, `total`, any `error`, and `finalized_count` unless it is undecided.
+- A transaction names its signers and lasts 10 minutes. So in a draft, a key signs a variant for each sufficient group and every 60 slots.
