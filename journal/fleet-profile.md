@@ -47,3 +47,26 @@ The machines differed between the runs: the verifiers, whose work is fixed, took
 ## 1,000 nodes with five load generators
 
 **Question.** With the load delivered, do 1,000 real nodes keep finalizing through the cut at 9,000 tx/s? And what do the control traffic's back-off, the leaves' shorter wait and the tolerance of false omissions gain? None of these acts below 132 nodes, and the collapse needed 1,000.
+
+**Answer. They keep finalizing. The p99 is 6.88 s before the cut, and 9.69 s over the run,** against targets of 7.0 and 9.0. Commit cb8c2c2 ran on 494 machines, and the generators were on time. All 480,000 payments were acknowledged and finalized, and none was overdue. Every slot had a block, and the network's lag stayed within its limit.
+
+**The run still failed its liveness check, on three nodes after the heal.** Two shared a machine that lost 48% of its CPU time to its host and was 1% idle; they fell 6 and 15 slots behind the clock, and caught up. The third had been cut off, and was 4 behind for one second.
+
+| Median ms after the slot's start | Validated | Voted | Justified | Final |
+|---|--:|--:|--:|--:|
+| No payments | 75 | 165 | 1,560 | 2,480 |
+| 3,000 tx/s | 128 | 236 | 1,630 | 2,600 |
+| The cut, with 34,769 payments | 237 | 352 | 2,323 | 4,376 |
+| The next slot | 427 | **1,548** | 3,253 | 5,552 |
+| The one after | 503 | 1,018 | 3,036 | 4,769 |
+| The rest of the cut, at 3,000 tx/s | 118 | 279 | 1,667 | 2,800 |
+| The first slot after the heal | 618 | **1,559** | 3,774 | 5,035 |
+
+| CPU ms of a node in a slot | Verifiers | Network | Peers' batches | Pool | Replica | All threads |
+|---|--:|--:|--:|--:|--:|--:|
+| 3,000 tx/s | 543 | 444 | 309 | 295 | 194 | 2,061 |
+| The burst with the cut | 487 | 539 | 513 | 554 | 175 | 2,620 |
+
+The load now delays finality by 120 ms, where it did by 690 at f70de08. The threads' time fell by only a tenth, so most of that gain is probably the leaves' shorter wait for their slowest hosts. The changes were not timed apart on real nodes.
+
+**What is left.** Four slots make the miss: three at the cut and one at the heal. In two of them the vote waited until about 1,550 ms, because a bare quorum needs its slowest nodes' validation; in the slot after the cut a tenth of the nodes needed over 980 ms for it. The [reverted change of the pre-vote](late-control-traffic.md) aims at that wait, and needs a protocol version. The holders' reports are still 0.9 MB a slot.

@@ -21,3 +21,7 @@ At 100,000 tx/s, four machines lost 27, 33, 39 and 52% of their CPU time to thei
 The ten blocks of the overload had 400,000 to 995,000 payments. The machines were 24% idle then, against 50% in the first run, and the verification of signatures took half of the nodes' time.
 
 A node with about four cores left does not keep up with 100,000 tx/s, although the median node needs 3.5: a slot's execution and proofs come at once.
+
+## On machines that keep their cores
+
+**Question.** Does the scenario pass if no machine loses a large part of its CPU time? 30 machines are started, and the 16 that lose least in 20 s of full load get the nodes.
