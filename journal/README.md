@@ -75,6 +75,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [missing-batches](missing-batches.md): blocks that name payments which voters lack.
 - [distributors](distributors.md): why the block after a cut was validated late, and who serves its missing batches.
 - [pool-thread-many-origins](pool-thread-many-origins.md): cheaper passes over thousands of tiny batches.
+- [relayed-batches](relayed-batches.md): the cost of seals, larger verification groups, and the shares of relays.
+- [false-omissions](false-omissions.md): voters that blamed an honest proposer after a cut.
 - [payment-cpu](payment-cpu.md): the CPU time of a batched payment, and why fat LTO was rejected.
 - [account-index-growth](account-index-growth.md): growing the index of accounts by shards, without a pause.
 - [history-encoding](history-encoding.md): account indexes in blocks, the intake log and snapshots.
@@ -110,6 +112,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [coded-datagrams](coded-datagrams.md): six transports under loss, and why TCP stays beside coded datagrams.
 - [address-records](address-records.md): signed address records, pulled only for members without a session.
 - [packets-of-a-large-fleet](packets-of-a-large-fleet.md): what one node of 1,000 sends, and each cut.
+- [late-control-traffic](late-control-traffic.md): control traffic that shrinks when nodes are late, and a leaf's slowest host.
+- [times-of-interfaces](times-of-interfaces.md): the time of each route and command, and the two worst gaps.
 - [balances-and-key-commands](balances-and-key-commands.md): which state an export trusts; hung commands and their output.
 - [api-tls](api-tls.md): TLS in the node, and its memory and stalls.
 - [payrolls-on-lanes](payrolls-on-lanes.md): a lane in place of the payroll's log, and signing hours apart.
@@ -147,11 +151,17 @@ One entry for each design decision: the problem, the options with their figures,
 - [runbook-tests](runbook-tests.md): the runbook followed by a model on slow links: status failover, payroll paths, and acceptance beside an unready node.
 - [review-watermarks-digests-datagrams](review-watermarks-digests-datagrams.md): a model's review of three mechanisms, and of changed tests.
 - [real-fleets](real-fleets.md): 256 real nodes through a cut, and two failed runs of 1,000.
+- [fleet-profile](fleet-profile.md): where real nodes of a large network spend their time, and 1,000 of them through a cut.
 - [fault-tests-of-followers-and-archives](fault-tests-of-followers-and-archives.md): model-run tests with lying upstreams and archives; no wrong answer, but four ways to exhaust memory or time.
 - [address-records-under-faults](address-records-under-faults.md): two moved nodes healed after a minute, and a record with a wrong clock was never replaced.
 - [nondeterministic-tests](nondeterministic-tests.md): the causes of tests that failed now and then, with runs under freezes and slow fsyncs.
 - [review-of-changed-tests](review-of-changed-tests.md): which replaced tests are as strict, and two new ones that hung on a slow start.
 - [national-load](national-load.md): 100 million wallets at 100,000 payments a second, and what limited the overload.
+- [national-load-second-run](national-load-second-run.md): that load again, on starved and on steady machines.
+- [black-box-checks](black-box-checks.md): the exact condition of each check of the promises.
+- [operations-checklist](operations-checklist.md): the test of each case of upgrades, addresses, followers and archives.
+- [tests-of-cheaper-paths](tests-of-cheaper-paths.md): model-run fault tests of the pool's store, early execution and mixed builds.
+- [earlier-figures](earlier-figures.md): scenarios and benchmarks that were last measured on earlier code.
 - [fault-tests-of-lanes-and-history](fault-tests-of-lanes-and-history.md): model-run fault tests of lanes, backups and lossy links; three ways to pay again.
 - [history-upgrade-tests](history-upgrade-tests.md): model-run tests of history, backups, upgrades and TLS, which found two data losses.
 - [transaction-tests](transaction-tests.md): model-run tests of transactions and payrolls under faults.

@@ -8,7 +8,7 @@ ran either form of the load.
 **Cause.** That run's generators had reached their limit of open files, which says nothing about the nodes.
 
 **Fix.** `clients = "direct_wallets"` is the old load. `"wallets"` stays, because the published figures
-were measured with it. The old load passes at 3,000 tx/s too ([figures](../docs/performance.md#the-customers-load)).
+were measured with it. The old load passes at 3,000 tx/s too ([figures](earlier-figures.md#the-customers-load)).
 It has not run with bursts to 9,000, whose waits exceed one generator's 20,000 file descriptors.
 
 **Cost.** 30 s in CI.

@@ -70,6 +70,7 @@ have their own index.
 - [Partly open: a faulty member can use up all free accounts](bug-faulty-member-exhausts-accounts.md)
 - [A retry of a finalized payment got 429](bug-finalized-retry-refused.md)
 - [A flooding member delayed honest payments](bug-flooding-member-delays-payments.md)
+- [A follower deadlocked at the first proof of a new epoch](bug-follower-deadlocks-at-new-epoch.md)
 - [A follower moved between nodes for ever if each was slow to start a block](bug-follower-loops-on-slow-block.md)
 - [A follower did not notice a restart from backups](bug-follower-misses-rollback.md)
 - [A block file of another chain was served](bug-foreign-block-file.md)
@@ -244,3 +245,7 @@ have their own index.
 - [A large host kept delegating its votes to withholders](bug-withheld-leaves.md)
 - [Open: a faulty node can force rounds onto their fallbacks](bug-withholder-keeps-its-duties.md)
 - [A wrong accounts file did not stop a node that had a snapshot](bug-wrong-accounts-file-accepted.md)
+- [A follower was ready below a height that it had answered](followers.md#readiness-after-a-rollback)
+- [Followers starved a validator's uplink](followers.md#followers-and-the-uplink)
+- [A sync without proofs held all its blocks in memory](chain-sync.md#a-sync-without-proofs)
+- [An uplink that was full from the start was never measured](catch-up-on-slow-links.md#the-only-holder-after-an-outage)

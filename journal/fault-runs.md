@@ -47,7 +47,7 @@ At 42baf81, third-down, partition, long-pause, bad-disks and regions each passed
 
 ## One hour
 
-At 54d1e39, 16 machines of 2 cores ran at 3,000 tx/s with a kill, a pause, a partition and two wipes in each quarter. One machine was lost for good after 47 minutes; no node had reported more than 547 MiB. Two later faults thus left no quorum, and 18,287 payments were refused. The checker passed with that loss entered as a fault. Its p99 rose from 6.31 to 6.50 s over the quarters, and its memory from 202 to 208 MiB, which looked like drift. The [repeat at b58497f](../docs/performance.md#one-hour) shows none. Its peak of 665 open files was not traced.
+At 54d1e39, 16 machines of 2 cores ran at 3,000 tx/s with a kill, a pause, a partition and two wipes in each quarter. One machine was lost for good after 47 minutes; no node had reported more than 547 MiB. Two later faults thus left no quorum, and 18,287 payments were refused. The checker passed with that loss entered as a fault. Its p99 rose from 6.31 to 6.50 s over the quarters, and its memory from 202 to 208 MiB, which looked like drift. The [repeat at b58497f](earlier-figures.md#one-hour) shows none. Its peak of 665 open files was not traced.
 
 On one machine at b58497f, two nodes that were wiped at 5 minutes were ready after 4.4 s.
 

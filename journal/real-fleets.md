@@ -144,7 +144,7 @@ The simulator charges nothing for an attempt, so it cannot show the gain, and **
 
 ### Next
 
-None of these changes a rule of consensus or a stored format. None is built.
+None of these changes a rule of consensus or a stored format. [The next runs](fleet-profile.md) have them built, and explain the count of packets.
 
 1. Make the pool's requests for a proposal cost less than a pass over its missing batches at each input of the chain.
 2. Give relays the share of the origins that they carry, and let the batches of a pending proposal go before the passes and the other batches.
