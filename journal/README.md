@@ -167,6 +167,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [transaction-tests](transaction-tests.md): model-run tests of transactions and payrolls under faults.
 - [simulated-forks](simulated-forks.md): making the simulator find forks.
 - [simulator-speed](simulator-speed.md): parallel shards, weighted nodes, and a double charge.
+- [design-review](design-review.md): each item of the design review of 353a9c9, and whether it was done.
 - [ci-time](ci-time.md): CI in two concurrent phases, and keeping real-time tests from starving.
 - [promise-audit](promise-audit.md): where the manual promised less than the customer asked.
 - [changes-in-0.1](changes-in-0.1.md): what the first four versions added, changed and fixed.
