@@ -161,6 +161,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [black-box-checks](black-box-checks.md): the exact condition of each check of the promises.
 - [operations-checklist](operations-checklist.md): the test of each case of upgrades, addresses, followers and archives.
 - [tests-of-cheaper-paths](tests-of-cheaper-paths.md): model-run fault tests of the pool's store, early execution and mixed builds.
+- [reproduction-scripts](reproduction-scripts.md): 143 scripts of earlier bugs on this release, and why 22 needed adapting or no longer apply.
 - [earlier-figures](earlier-figures.md): scenarios and benchmarks that were last measured on earlier code.
 - [fault-tests-of-lanes-and-history](fault-tests-of-lanes-and-history.md): model-run fault tests of lanes, backups and lossy links; three ways to pay again.
 - [history-upgrade-tests](history-upgrade-tests.md): model-run tests of history, backups, upgrades and TLS, which found two data losses.
