@@ -82,3 +82,11 @@ Every release keeps these rules, so that it can replace the previous one node by
 - The handshake and the handover proof keep their encodings.
 - The [data format](../docs/storage.md) rises only with the version: when the node first votes for the activating block, or stores it or its handover.
 - Receipt verifiers ignore unknown parameter names. Nodes and `slotfin change` refuse them.
+
+## One node at a time, under the customer's load
+
+`scenarios/rolling-upgrade.toml` with commit 0ebc288, limited to version 5, as its first build: 16 nodes and 4,096 validators on one machine. Eight nodes are upgraded and rolled back, then all are upgraded, and version 6 is activated. No payment was refused or expired in these runs, and the activation cost no slot.
+
+| Second build | Load | Cores | p99, s | Lag |
+|---|---|--:|--:|--:|
+| 49af36e | 3,000 tx/s | 30 | 5.55 | 1 |
