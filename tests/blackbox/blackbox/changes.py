@@ -94,12 +94,14 @@ def generate_change_keys(binary: Path, directory: Path, run: Run) -> None:
     joiner = len(run.api_ports) - 1
     rotated_node = next(item.rotated_node for item in draw_changes(run) if not item.is_activation)
     assert rotated_node is not None
+    key_indexes = range(len(validator_nodes))
     for index, node, validator_count in (
         (joiner, joiner, len(validator_nodes) // joiner),
         (joiner + 1, rotated_node, validator_nodes.count(rotated_node)),
     ):
         address = run.get_peer_address(node)
-        generate_node_keys(binary, directory / "keys", index, address, validator_count)
+        key_indexes = range(key_indexes.stop, key_indexes.stop + validator_count)
+        generate_node_keys(binary, directory / "keys", index, address, key_indexes)
 
 
 def derive_next_set(current: ValidatorSet, change_file: Path, stakes: list[int]) -> ValidatorSet:

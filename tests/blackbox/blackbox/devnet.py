@@ -11,6 +11,7 @@ from random import Random
 from .records import LOOPBACK_IP, MEMORY_BUDGET_MIB, TRANSACTION_VERSION, Run, ValidatorSet
 
 FOLLOWER_COUNT = 3
+PUBLIC_KEY_FIELDS = ("public_key", "proof_of_possession")
 
 
 @dataclass(frozen=True)
@@ -44,27 +45,45 @@ def write_devnet(binary: Path, flags: dict[str, object]) -> str:
     return str(re.findall("chain id ([0-9a-f]{64})", output)[0])
 
 
-def update_json_file(path: Path, **fields: str) -> None:
+def update_json_file(path: Path, **fields: object) -> None:
     path.write_text(json.dumps(json.loads(path.read_bytes()) | fields))
 
 
 def generate_node_keys(
-    binary: Path, key_directory: Path, index: int, address: str, validator_count: int
+    binary: Path, key_directory: Path, index: int, address: str, key_indexes: range
 ) -> None:
     """Write the key file and the public file of `node-<index>`.
 
-    A node with a fault file needs a devnet identity, so that of `index` replaces the random one.
+    A node with a fault file needs devnet keys, so the identity of `index` and the validator keys of
+    `key_indexes` replace the random ones.
     """
     name, larger_devnet = f"node-{index}", key_directory / "larger-devnet"
-    flags = [f"--address={address}", f"--validators={validator_count}"]
+    flags = [f"--address={address}", f"--validators={len(key_indexes)}"]
     subprocess.check_output([binary, "keygen", "node", name, f"--out={key_directory}", *flags])
-    sizes = {"nodes": index + 1, "validators": index + 1, "wallets": 1000}
+    sizes = {"nodes": index + 1, "validators": max(index + 1, key_indexes.stop), "wallets": 1000}
     write_devnet(binary, {"dir": larger_devnet, **sizes})
-    keys = json.loads((larger_devnet / "keys" / f"{name}.key.json").read_bytes())
-    member = json.loads((larger_devnet / "genesis.json").read_bytes())["nodes"][index]
+    genesis = json.loads((larger_devnet / "genesis.json").read_bytes())
+    key_files = [
+        json.loads((larger_devnet / "keys" / f"node-{node}.key.json").read_bytes())
+        for node in range(index + 1)
+    ]
     shutil.rmtree(larger_devnet)
-    update_json_file(key_directory / f"{name}.key.json", identity_seed=keys["identity_seed"])
-    update_json_file(key_directory / f"{name}.public.json", identity=member["identity"])
+    secret_keys = [
+        key_files[item["node"]]["validator_keys"].pop(0) for item in genesis["validators"]
+    ]
+    update_json_file(
+        key_directory / f"{name}.key.json",
+        identity_seed=key_files[index]["identity_seed"],
+        validator_keys=[secret_keys[key_index] for key_index in key_indexes],
+    )
+    update_json_file(
+        key_directory / f"{name}.public.json",
+        identity=genesis["nodes"][index]["identity"],
+        validators=[
+            {field: genesis["validators"][key_index][field] for field in PUBLIC_KEY_FIELDS}
+            for key_index in key_indexes
+        ],
+    )
 
 
 def prepare_joiner(settings: Settings, directory: Path, api_port: int, peer_port: int) -> None:
