@@ -240,3 +240,85 @@ A separate checker, written by models that did not write the node, judged the cl
 | 7303 | 6, 18 | 100 | mixed, with changes | pass | 14 of 18,191, in outages |
 | 7304 | 4, 8 | 300 | mixed, under overload | pass | none |
 | 7305 | 4, 8 | 300 | changes, under overload | pass | none |
+
+## Runs on cb8c2c2
+
+Each run had `--transactions --followers --discovery --previous-binary` with 0ebc288
+([the workload](black-box-audit.md#transactions-followers-and-upgrades)), and a seed drawn at random as it started. The first is
+the customer's size, with 4,096 validators and 2 million wallets, for 210 s on 28 cores. The others ran for 120 s on 4 cores each, with 16
+validators a node, and 200,000 wallets at 2,000 tx/s or else 20,000. A soak test ran on the machine's other cores. Load is the mean
+load average, and pressure the mean percentage of `/proc/pressure/cpu`; both are of the whole machine of 32 cores. Lag and recovery are maxima in slots.
+
+| Seed | Nodes | tx/s | No quorum, s | p50, s | p99, s | Lag | Recovery | Expired | Load | Pressure | Verdict |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 721586905 | 16 | 3,000 | 0 | 4.6 | 10.5 | 2 |  | 0 | 90 | 35 | pass |
+| 259467401 | 5 | 2,000 | 0 | 4.2 | 7.9 | 1 |  | 0 | 127 | 56 | pass |
+| 372930983 | 7 | 200 | 17 | 4.2 | 23.1 | 1 | 1.2 | 4 | 127 | 56 | pass |
+| 100340669 | 5 | 2,000 | 19 | 4.4 | 27.2 | 1 | 1.2 | 107 | 180 | 64 | pass |
+| 457943608 | 7 | 500 | 0 | 4.1 | 6.4 | 1 |  | 0 | 181 | 65 | pass |
+| 359147638 | 7 | 500 | 0 | 4.0 | 6.3 | 1 |  | 0 | 139 | 66 | pass |
+| 175899756 | 7 | 200 | 0 | 4.0 | 6.2 | 1 |  | 0 | 140 | 66 | pass |
+| 51896717 | 5 | 2,000 | 0 | 3.7 | 6.0 | 1 |  | 68 | 147 | 65 | **fail** |
+| 129345931 | 7 | 200 | 20 | 5.0 | 36.0 | 1 | 1.4 | 16 | 147 | 61 | pass |
+| 299266153 | 5 | 2,000 | 0 | 4.1 | 7.1 | 1 |  | 0 | 165 | 74 | pass |
+| 480168974 | 7 | 500 | 5 | 4.2 | 8.3 | 1 | 0.7 | 0 | 165 | 62 | pass |
+| 625680886 | 7 | 500 | 7 | 4.2 | 12.5 | 1 | 0.9 | 6 | 148 | 52 | pass |
+| 964244729 | 7 | 200 | 11 | 4.9 | 23.0 | 1 | 0.8 | 2 | 143 | 55 | pass |
+| 952891841 | 7 | 200 | 27 | 5.1 | 41.7 | 1 | 1.6 | 1 | 137 | 71 | pass |
+| 744852344 | 5 | 2,000 | 5 | 4.4 | 10.5 | 1 | 1.3 | 0 | 138 | 70 | pass |
+| 95589499 | 5 | 2,000 | 12 | 5.3 | 19.4 | 1 | 0.8 | 48 | 222 | 78 | pass |
+| 994078977 | 7 | 500 | 0 | 3.8 | 6.1 | 1 |  | 0 | 172 | 66 | pass |
+
+The 16 runs that passed had 3,064,050 submissions and 27,848 included transactions. 184 acknowledged payments expired, all in runs with an
+outage, and none was overdue. The full-size run had 16 upgrades, 3 changes, 47 other faults of nodes and 13 of followers, and a peak of 571 MiB. Its seed drew no outage,
+so recovery from one was checked only at the small sizes. Its client was up to 1.9 s late.
+
+**51896717 failed by a fault of the harness.** The joining node was told to `equivocate`, and aborted in
+`testing/adversary/src/devnet.rs`. The adversary derives a node's keys from their devnet indexes, but the harness had given joined and
+rotated nodes a devnet identity with random validator keys. That test code is the only Rust that was read. The harness now gives them
+devnet validator keys too. With that change the same seed has the same fault and passes, which confirms the cause and is not counted above.
+The small run of CI then passed 12 times of 12, on 2 cores each.
+
+**One failed read causes many violations.** The checker learns the position of a transaction without a listed row from the final
+read. If that is skipped or fails, the model lacks those transactions, and `execution`, `statuses`, `balances`, `lanes`, `receipts`, `admission` and
+`inclusion` all report them, which also explains this seed's 68 "expired". Read `run` first. Such a run says nothing about those promises.
+
+### Runs before that commit
+
+These had the same options. With 0ebc288 as the commit, the upgrade is to the same binary. Seed 105 had 2 million wallets. Builds and
+other tests shared the machine. In 204, over 1% of valid payments were refused until their expiry, which `inclusion` allowed; that was not examined further.
+
+| Commit | Seed | Nodes | tx/s | No quorum, s | p50, s | p99, s | Lag | Recovery | Expired | Load | Pressure | Verdict |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 0ebc288 | 101 | 6 | 200 | 24 | 4.5 | 36.4 | 1 | 0.6 | 6 | 84 | 40 | pass |
+| 0ebc288 | 102 | 7 | 200 | 0 | 4.4 | 19.4 | 1 |  | 0 | 130 | 67 | pass |
+| 0ebc288 | 103 | 7 | 200 | 11 | 4.3 | 15.8 | 1 | 1.1 | 5 | 146 | 58 | pass |
+| 0ebc288 | 104 | 7 | 200 | 20 | 4.1 | 27.5 | 1 | 0.9 | 2 | 144 | 64 | pass |
+| 0ebc288 | 105 | 4 | 3,000 | 0 | 3.9 | 9.3 | 1 |  | 0 | 188 | 51 | pass |
+| f70de08 | 201 | 7 | 200 | 0 | 3.9 | 6.2 | 1 |  | 0 | 168 | 62 | pass |
+| f70de08 | 202 | 5 | 2,000 | 0 | 4.0 | 6.6 | 1 |  | 0 | 170 | 66 | pass |
+| f70de08 | 203 | 6 | 200 | 23 | 4.6 | inf | 1 | 0.9 | 0 | 222 | 53 | **fail** |
+| f70de08 | 204 | 7 | 60 | 19 | 5.3 | inf | 1 | 0.8 | 0 | 87 | 40 | pass |
+| f70de08 | 205 | 5 | 2,000 | 0 | 4.9 | 45.8 | 3 |  | 5 | 145 | 63 | **fail** |
+| 49af36e | 206 | 7 | 500 | 0 | 4.5 | 11.7 | 1 |  | 0 | 305 | 78 | pass |
+| 49af36e | 207 | 7 | 200 | 14 | 4.5 | 23.1 | 1 | 0.8 | 3 | 250 | 60 | pass |
+| 49af36e | 208 | 5 | 2,000 | 11 | 4.2 | 14.6 | 1 | 1.4 | 47 | 127 | 49 | pass |
+| 49af36e | 214 | 7 | 200 | 7 | 4.3 | 17.3 | 1 | 1.3 | 1 | 272 | 65 | pass |
+| 49af36e | 209 | 7 | 60 | 0 | 4.3 | 7.9 | 1 |  | 0 | 233 | 57 | pass |
+| 49af36e | 210 | 7 | 500 | 7 | 4.7 | 12.2 | 1 | 0.7 | 0 | 89 | 34 | pass |
+| 49af36e | 211 | 7 | 200 | 0 | 3.9 | 6.4 | 1 |  | 0 | 58 | 36 | pass |
+| 0ebc288 | 203 | 6 | 200 | 23 | 3.7 | 33.7 | 1 | 0.8 | 66 | 128 | 49 | **fail** |
+
+- **203 on f70de08, with `--misbehavior conflicting_batches`: 1,225 valid payments were never accepted.** After an outage of 23 s, a change lowered
+  the block limit to 2,234, against 850 offered payments a slot. A node that flooded for 7 s then filled over half of most blocks
+  for ten slots, and retries got 429 until they expired. Four of those blocks were only 71 to 87% full. No acknowledged payment was late. The reference
+  queue of `inclusion` does not count a flood, so it does not see this as overload. The check was left as it is.
+- **205 on f70de08, with `--misbehavior flood`: a removed node never said `may_stop`.** It had flooded before its removal. Its backlog
+  entered blocks at 500 to 2,000 a block, and after 32 blocks its peers disconnected it with 6,131 payments left. Its final read then failed, so
+  five transactions were missing from the model; they are the five "expired". Also, 128 valid payments were never accepted, as in 203. It was seen once.
+- **203 on 0ebc288, to compare: a follower stopped for good** after it entered epoch 3, beside a working upstream. `followers` reported it. That is
+  the symptom of the deadlock that f70de08 fixed; no stack was taken. No valid payment was refused for good in this run.
+- **203 twice more, side by side, to see whether the refusals are new.** On 0ebc288, 4 valid payments were never accepted, so they are not. On cb8c2c2 the seed
+  passed, which shows no fix: timing alone changes the verdict. The load was about 240 and the pressure 77.
+
+Neither misbehavior is drawn by default, and `flood` did not run on cb8c2c2.
