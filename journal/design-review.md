@@ -32,7 +32,7 @@ networks and the features, and then the code was frozen for the final checks. No
 | A version that an epoch activates, and a negotiated range | Done | [Protocol versions](protocol-versions.md) |
 | An enum of transactions, and no size arithmetic outside the codec | Replaced | A transaction is a list of 156-byte entries, so that [no format or limit exists twice](transactions.md#a-transaction-as-entries). Ten files therefore still use `Payment::ENCODED_BYTES`. |
 | An offline `slotfin migrate` | **Not done** | A conversion would [rewrite years of history at an upgrade](history-encoding.md#code-for-earlier-releases), so old files are read in place. |
-| The branches for earlier releases in one tested module | **Partly** | `storage/src/legacy` has three file formats, tested on directories of all four releases. Older forms of current records take a few lines each, and so [stay beside them](history-encoding.md#code-for-earlier-releases). `stored_proofs.rs` and `receipt_shrinking.rs` also remain, because old directories and receipts must still work. No reason is recorded for not moving those two; each would need such a module in its own crate. |
+| The branches for earlier releases in one tested module | **Partly** | `storage/src/legacy` has three file formats, tested on directories of all four releases. Older forms of current records take a few lines each, and so [stay beside them](history-encoding.md#code-for-earlier-releases). `stored_proofs.rs` and `receipt_shrinking.rs` also remain, because old directories and receipts must still work. Moving those two is deferred; each would need such a module in its own crate. |
 | Delete what only keeps old programs running | Done for the payroll's markers and log | `sidecar_files.rs` is gone (fbe473f4). `pay/earlier_release.rs` only refuses old commands and files, which would [be paid again](payrolls-on-lanes.md#the-earlier-release). |
 | Guard, watermarks and keys behind one fallible interface | **Not done** | Its purpose was a remote signer, which was left out of this release in favor of [`key_command`](balances-and-key-commands.md). `SigningKeys` still cannot fail, `signing_keys.rs` still exits, and `NodeSecrets` has both kinds of keys. It first needs a decision on whether [early proving](early-proving.md) moves with the keys. |
 | A payroll library with a mandatory id | Done, with a lane in place of a log | [Payrolls on lanes](payrolls-on-lanes.md). `commands/pay` has 541 lines instead of 2,600. The markers, row matching, 12-hour rule and override flags are gone. |

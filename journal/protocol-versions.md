@@ -90,3 +90,6 @@ Every release keeps these rules, so that it can replace the previous one node by
 | Second build | Load | Cores | p99, s | Lag |
 |---|---|--:|--:|--:|
 | 49af36e | 3,000 tx/s | 30 | 5.55 | 1 |
+| cb8c2c2 | 3,000 tx/s with four bursts of 9,000, one of them at the activation | 14 | 9.23 | 2 |
+
+The second run had fewer cores than its 16 provers need, so only 4 of its 92 slots were justified on merged proofs.

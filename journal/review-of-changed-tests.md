@@ -61,3 +61,5 @@ harness's timeout, fails the test. A configurable timeout would have changed the
 |---|---|---|---|
 | `a_client_that_sends_a_whole_oversized_body_still_reads_its_413` | 18 of 40 | 0 of 40 | fails in 0.1 s |
 | `a_crossed_dial_does_not_end_the_preferred_dialer_s_session_however_late_it_starts` | 19 of 40 | 0 of 40 | fails in 0.9 s |
+
+Another model read the changes to the crossed-dial and 413 tests. Each repeats an attempt only if it lasted at least the product's timeout of 2 s, and still needs one attempt to pass. So they are as strict, except toward a fault that shows only in attempts of over 2 s.
