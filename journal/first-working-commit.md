@@ -52,3 +52,41 @@ The same method and kind of machine. All six passed.
 | Wait for the host's CPUs, s | 4, 2, 1,977 | 6, 235, 129 |
 
 The host starved the third run of c0ab50c, so the 435 ms between the medians is less than that commit's range. Every run of b58497f still had a lower p99 than every run of c0ab50c. Two things got worse: the median acknowledgement, from 9 to 14 ms, and the peak upload, from about 65 to 73 Mbit/s.
+
+## Against cb8c2c2
+
+The same method and kind of machine, with no warm-up; the scenario file is identical in both commits. All six passed with a largest lag of 1 slot, and none of the 837,478 payments was refused or expired.
+
+| | c0ab50c | cb8c2c2 |
+|---|---|---|
+| p50, ms | 4,139, 4,334, 4,287 | 3,937, 3,620, 3,498 |
+| p99, ms | 6,343, 6,752, 6,726 | 6,103, 5,669, 5,523 |
+| p99.9, ms | 6,516, 6,924, 6,942 | 6,272, 5,846, 5,661 |
+| Slots on merged proofs, of 50 | 50, 48, 44 | 26, 47, 50 |
+| Roots by the deadline, of 50 | 43, 40, 44 | 25, 48, 50 |
+| Acknowledgement p50, ms | 9, 10, 10 | 39, 33, 31 |
+| Acknowledgement p99, ms | 29, 37, 37 | 110, 71, 63 |
+| Cores for each node | 0.97, 0.99, 0.98 | 0.95, 0.92, 0.87 |
+| Largest resident set, MiB | 270, 274, 273 | 346, 341, 341 |
+| Peak upload, Mbit/s | 64, 66, 119 | 132, 91, 67 |
+| The load generator's send delay at p99, ms | 11, 14, 14 | 17, 12, 10 |
+| Wait for the host's CPUs, s | 9, 239, 189 | 952, 196, 19 |
+
+The median p99 fell by 1,057 ms (16%), and every run of cb8c2c2 had a lower p99 than every run of c0ab50c. The host was contended in four of the six runs; the two other runs differ by 820 ms (13%). Two things got worse: acknowledgements take about three times as long at p50 and twice as long at p99, and the resident set is a quarter larger. The report's `generator.fell_behind` was false in every run of cb8c2c2; c0ab50c does not have that key.
+
+## 353a9c9 against cb8c2c2
+
+The previous release, by the same method, on an uncontended host. All six passed with a largest lag of 1 slot, all 50 slots on merged proofs, and no refused or expired payment. The load generator never fell behind.
+
+| | 353a9c9 | cb8c2c2 |
+|---|---|---|
+| p50, ms | 3,489, 3,442, 3,443 | 3,460, 3,452, 3,463 |
+| p99, ms | 5,506, 5,423, 5,432 | 5,452, 5,431, 5,445 |
+| p99.9, ms | 5,632, 5,531, 5,543 | 5,564, 5,540, 5,557 |
+| Acknowledgement p99, ms | 71, 66, 67 | 63, 62, 63 |
+| Cores for each node | 0.88, 0.85, 0.85 | 0.86, 0.86, 0.87 |
+| Largest resident set, MiB | 329, 326, 335 | 336, 338, 339 |
+| The load generator's send delay at p99, ms | 11, 10, 10 | 10, 10, 10 |
+| Wait for the host's CPUs, s | 5, 1, 2 | 1, 1, 2 |
+
+Finality latency and CPU use did not change: each median of cb8c2c2 is inside the range of 353a9c9. The acknowledgement's p99 fell by 4 ms, and the resident set grew by 10 MiB.
