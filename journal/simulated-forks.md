@@ -120,3 +120,23 @@ None violated safety. Three exceeded the lag limit. That is 10 in 20,000, agains
 | 5020000..5021000 | `--changes --transactions` | |
 
 5011874 also fails at 23796ab. After a burst of 45,000 tx/s on uplinks of 20 Mbit/s, kills and rollbacks leave one node with the last five blocks. When it returns, the eight others need 72 s to get those blocks, and then sign at once. We did not trace its bytes, or the other two seeds.
+
+## 20,000 seeds at cb8c2c2
+
+The seeds are 6000000..6010000, and 6010000..6020000 with `--changes`. **None violated safety. Eleven failed liveness,** against 50 at 353a9c9 and a target of 5. Nine of them also fail at 0ebc288. We did not trace their causes.
+
+| Seed | Mbit/s | Failure |
+|---|--:|---|
+| 6001619 | 20 | Recovery after 4.05 slots, and late payments; 19 slots at 0ebc288 |
+| 6003918 | 25 | The network, lag 15 |
+| 6004707 | 20 | A payment was final 2.7 s after its limit; passes at 0ebc288 |
+| 6006739 | 100 | One node, clock lag 11 |
+| 6008496 | 25 | The network, lag 23 |
+| 6010981 | 25 | Several nodes, lag 4 for 0.2 s |
+| 6011892 | 25 | The network, lag 5 |
+| 6012700 | 1,000 | One node, clock lag 4 |
+| 6017543 | 10,000 | The network, lag 4 for 0.6 s |
+| 6017944 | 25 | The network, lag 6 |
+| 6019410 | 25 | One node, clock lag 4 for 0.2 s; passes at 0ebc288 |
+
+6001619, 6003918 and 6011892 pass without their kills, wipes and rollbacks, so restarts still contribute to failures.
