@@ -86,3 +86,7 @@ connection attempts stay at 41,000, because each payment's first attempt goes to
 The durations in seconds and the 3 slots are options.
 
 Over plain HTTP a browser opens only 6 connections to a node. Beyond two open waits and two followers, a page therefore polls.
+
+## Commit cb8c2c2
+
+Three runs of `wallets-crash-at-peak.toml` on a quiet machine of 32 cores without IFMA passed with lag 1, and a p99 of 5.93, 5.91 and 5.82 s. The killed nodes voted 3.1, 3.1 and 2.8 s after their start. The generator was still not on time: it sent 424, 232 and 291 ms late at p99. The runs of 353a9c9 that were to alternate with them did not start, because that commit lacks the file. So the 0.1 s more than at c04dbe3, on another machine, is no comparison.

@@ -73,3 +73,7 @@ the time without a quorum. `soak` did not run.
 
 Six 2-core machines at 3,000 tx/s had a real partition of two, a power loss of one and then of all.
 Every check passed, all 450,000 payments were finalized, and recovery took 2.04 slots.
+
+## An hour at cb8c2c2
+
+`soak.toml` [passed](../docs/performance.md#one-hour) on 18 cores of a machine with IFMA, which is too few for 16 provers: 509 of 900 slots were justified on merged proofs. Simulations ran on the same cores at idle priority for the first 50 minutes, and the test suite and a second network on the other 14 cores during the second and third quarter. That probably explains the third quarter's p99 of 6.48 s; the last quarter's is still 0.25 s above the first's. The median of the periods' p99 was 6.04, 6.07, 6.19 and 6.01 s. The median node's memory was flat from the third quarter, and the highest peak rose by 39 MiB; we did not trace that.
