@@ -4,6 +4,7 @@
 // repeats deliveries and loses none. The receiver drops repeats by `webhook-id`, the payment's id.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { createAuthorization } from "../src/endpoint.js";
 import { type Block, Client, type Cursor, getCursorAfter, type Hex } from "../src/index.js";
 import { commitState, loadState } from "./state-file.js";
 import { signDelivery } from "./webhook-signature.js";
@@ -21,10 +22,14 @@ interface WebhookState extends Cursor {
 async function deliverEvent(url: URL, secret: string, id: Hex, body: string): Promise<void> {
   for (let delayMs = MIN_RETRY_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
     try {
-      const response = await fetch(url, {
+      const response = await fetch(url.origin + url.pathname + url.search, {
         method: "POST",
         body,
-        headers: { "content-type": "application/json", ...signDelivery(secret, id, body) },
+        headers: {
+          "content-type": "application/json",
+          ...createAuthorization(url),
+          ...signDelivery(secret, id, body),
+        },
         redirect: "manual",
         signal: AbortSignal.timeout(DELIVERY_TIMEOUT_MS),
       });
@@ -53,7 +58,8 @@ async function deliverBlock(url: URL, secret: string, block: Block): Promise<voi
 
 const [directory, account, firstHeight, urlText = "", ...nodes] = process.argv.slice(2);
 const secret = process.env.WEBHOOK_SECRET ?? "";
-if (!directory || !account || !URL.canParse(urlText) || nodes.length === 0) {
+const isHttpUrl = URL.canParse(urlText) && /^https?:$/.test(new URL(urlText).protocol);
+if (!directory || !account || !isHttpUrl || nodes.length === 0) {
   console.error("usage: node webhook.js DIRECTORY ACCOUNT FIRST_HEIGHT WEBHOOK_URL NODE_URL...");
   process.exit(2);
 }

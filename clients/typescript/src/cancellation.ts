@@ -1,5 +1,12 @@
 // Timeouts and cancellation, for thousands of calls that share one signal.
 
+/** About 24.8 days. `setTimeout` replaces a longer delay by 1 ms. */
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+
+function startTimer(callback: () => void, delayMs: number): ReturnType<typeof setTimeout> {
+  return setTimeout(callback, Math.min(Math.max(0, delayMs), MAX_TIMER_DELAY_MS));
+}
+
 /** A signal gets one listener, because adding a listener takes time linear in their number. */
 const callbacksBySignal = new WeakMap<AbortSignal, Set<() => void>>();
 
@@ -27,13 +34,10 @@ export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
       clearTimeout(timer);
       reject(signal?.reason);
     });
-    const timer = setTimeout(
-      () => {
-        unsubscribe();
-        resolve();
-      },
-      Math.max(0, durationMs),
-    );
+    const timer = startTimer(() => {
+      unsubscribe();
+      resolve();
+    }, durationMs);
   });
 }
 
@@ -69,7 +73,7 @@ export class Deadline {
 
   restartTimer(timeoutMs: number): void {
     this.stopTimer();
-    this.#timer = setTimeout(
+    this.#timer = startTimer(
       () => this.#controller.abort(new Error(`timeout of ${timeoutMs} ms`)),
       timeoutMs,
     );

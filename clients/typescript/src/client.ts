@@ -292,6 +292,8 @@ export class Client {
   ): Promise<LaneProgress> {
     const network: LaneNetwork = {
       getSlotDurationMs: () => this.#pool.slotDurationMs,
+      // The pool fetches a node's status after each such refusal.
+      getMaxRefusalHeight: () => Math.max(...this.#pool.nodes.map((node) => node.finalizedHeight)),
       chooseExpirySlot: (signal) => this.#chooseExpirySlot(signal),
       getLane: (...args) => this.getLane(...args),
       submitTransaction: (...args) => this.submitTransaction(...args),

@@ -15,6 +15,7 @@ import { createClient, formatEvent, startNode, wallet } from "./mock-node.js";
 
 const TIMEOUT = { timeout: 120_000 };
 const [ROOT, SECRET] = ["aa".repeat(32), "s".repeat(32)];
+const WEBHOOK_SCRIPT = fileURLToPath(new URL("../examples/webhook.js", import.meta.url));
 
 test("the payment URIs of both clients are parsed or refused", () => {
   const file = new URL("../../../payment-uri-cases.json", import.meta.url);
@@ -42,6 +43,29 @@ test("a delivery that is altered, old or signed with another secret is refused",
   assert(!verifyDelivery(SECRET, {}, "body"));
 });
 
+test("a webhook URL's credentials are sent, and never logged", TIMEOUT, async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "slotfin-webhook-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const payments = [{ id: "a", status: "finalized" }];
+  const node = await startNode(context, (_, response) =>
+    response.write(formatEvent(1, { root: ROOT, parent_root: ROOT, payments })),
+  );
+  const headers: unknown[] = [];
+  const receiver = await startNode(context, (request, response) => {
+    response.writeHead(headers.push(request.headers.authorization) === 1 ? 500 : 204).end();
+  });
+  const url = receiver.replace("://", "://shop:hunter2%40@");
+  const args = [WEBHOOK_SCRIPT, directory, wallet.address, "1", url, node];
+  const child = spawn(process.execPath, args, { env: { WEBHOOK_SECRET: SECRET } });
+  context.after(() => child.kill());
+  const delivery = once(child.stdout, "data");
+  assert.match(`${await once(child.stderr, "data")}`, /^retrying delivery a after HTTP status 500/);
+  await delivery;
+  child.kill("SIGKILL");
+  await once(child, "close");
+  assert.deepEqual(headers, Array(2).fill(`Basic ${btoa("shop:hunter2@")}`));
+});
+
 test("a killed webhook repeats only its unfinished block", TIMEOUT, async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "slotfin-webhook-"));
   context.after(() => rmSync(directory, { recursive: true }));
@@ -65,9 +89,8 @@ test("a killed webhook repeats only its unfinished block", TIMEOUT, async (conte
     if (!fault) acknowledgedIds.push(id);
     response.writeHead(fault ? 500 : 204).end();
   });
-  const script = fileURLToPath(new URL("../examples/webhook.js", import.meta.url));
   for (let runIndex = 0; runIndex < 2; runIndex++) {
-    const args = [script, directory, wallet.address, "1", receiver, node];
+    const args = [WEBHOOK_SCRIPT, directory, wallet.address, "1", receiver, node];
     const env = { WEBHOOK_SECRET: SECRET };
     const child = spawn(process.execPath, args, { env, stdio: "ignore" });
     context.after(() => child.kill());

@@ -21,6 +21,9 @@ export class ModelChain {
   faultProbability = 0;
   frozenAccount = "";
   maxOperationCount = 64;
+  balance = Infinity;
+  /** While set, lanes are read from a follower that stays at this height unless `minHeight` is higher. */
+  followerHeight: number | undefined;
   readonly applied: Operation[] = [];
   /** Each admitted transaction, with the command that sent it. */
   pool: { command: unknown; signed: SignedTransaction }[] = [];
@@ -70,6 +73,17 @@ export class ModelChain {
     }
   }
 
+  /** The balance after `operations`, or the cause for which the finalized state declines them. */
+  #checkOperations(operations: Operation[]): number | "unauthorized" | "insufficient_funds" {
+    if (this.applied.some(({ type }) => type === "set_signers")) return "unauthorized";
+    let { balance } = this;
+    for (const row of operations) {
+      if ("amount" in row) balance += (row.type === "mint" ? 1 : -1) * Number(row.amount);
+      if (balance < 0) return "insufficient_funds";
+    }
+    return balance;
+  }
+
   #executeTransaction({ id, transaction }: SignedTransaction): void {
     const [{ lane_digest, operations, expiry_slot }, { height }] = [transaction, this];
     const position = this.#positions[height] as LanePosition;
@@ -77,6 +91,7 @@ export class ModelChain {
     const operation_index = operations.findIndex(
       (row) => "recipient" in row && row.recipient === this.frozenAccount,
     );
+    const result = this.#checkOperations(operations);
     if (position.digest !== lane_digest) {
       this.#statuses.set(id, { ...inclusion, status: "declined", decline_code: "lane_conflict" });
     } else if (operation_index >= 0) {
@@ -86,7 +101,10 @@ export class ModelChain {
         decline_code: "frozen",
         operation_index,
       });
+    } else if (typeof result === "string") {
+      this.#statuses.set(id, { ...inclusion, status: "declined", decline_code: result });
     } else {
+      this.balance = result;
       this.#statuses.set(id, { ...inclusion, status: "finalized" });
       this.#positions[height] = advanceLane(position, operations);
       this.applied.push(...operations);
@@ -109,10 +127,14 @@ export class ModelChain {
     };
     return {
       getSlotDurationMs: () => 0,
+      getMaxRefusalHeight: () => this.height,
       chooseExpirySlot: (signal) =>
         transmitMessage(signal, lost).then(() => [CHAIN_ID, this.height + 15]),
       getLane: async (_sender, _lane, minHeight, signal) => {
-        const height = Math.max(minHeight, this.height - this.drawInteger(4));
+        const height = Math.max(
+          minHeight,
+          this.followerHeight ?? this.height - this.drawInteger(4),
+        );
         await transmitMessage(signal, lost);
         return { ...(this.#positions[height] as LanePosition), last_transaction_id: null, height };
       },
@@ -125,6 +147,11 @@ export class ModelChain {
         if (isTooLarge || this.#drawFault())
           throw new NotAcceptedError(
             new NodeError("model", isTooLarge ? "too_large" : "overloaded", ""),
+          );
+        const decline_code = this.#checkOperations(transaction.operations);
+        if (typeof decline_code === "string")
+          throw new NotAcceptedError(
+            new NodeError("model", "would_decline", "", undefined, { decline_code }),
           );
         this.pool.push({ command, signed });
         await transmitMessage(signal, new UndecidedError(id, lost));

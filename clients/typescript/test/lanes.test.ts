@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { setMaxListeners } from "node:events";
+import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import {
@@ -187,4 +188,59 @@ test("the zero lane, which has no record, is refused", TIMEOUT, async (context) 
   const writer = new LaneWriter(chain.createNetwork(rows), signer, NO_LANE, rows, {});
   await assert.rejects(writer.writeOperations(), { code: "rejected", message: /lane is zero/ });
   assert.deepEqual(chain.applied, []);
+});
+
+/** Each run has the type, the amount and the count of equal operations. */
+function createOperations(runs: [string, number, number][] = []): Operation[] {
+  return runs.flatMap(([type, amount, count]) => {
+    const row = { type, amount: `${amount}`, reference: "00".repeat(16) };
+    const operations: Record<string, object> = {
+      mint: row,
+      set_signers: { type, keys: [wallet.account], threshold: 1 },
+      transfer: { ...row, recipient: wallet.account },
+    };
+    return Array(count).fill(operations[type]);
+  });
+}
+
+function signDraft(name: string, operations: Operation[]): Draft {
+  const terms = {
+    chain_id: CHAIN_ID,
+    sender: wallet.account,
+    position: getLaneStart(name),
+    operations,
+    signer_subsets: [[wallet.account]],
+    first_expiry_slot: 15,
+    last_expiry_slot: 3_015,
+  };
+  const draft = new Draft({ version: 1, terms, signatures: {} });
+  draft.addSignatures(wallet);
+  return draft;
+}
+
+const CASES_FILE = new URL("../../../lane-writer-cases.json", import.meta.url);
+for (const writerCase of JSON.parse(readFileSync(CASES_FILE, "utf8"))) {
+  const { name, balance, earlier_operations, draft, operations } = writerCase;
+  test(name, TIMEOUT, async (context) => {
+    const chain = startChain(context);
+    chain.balance = balance;
+    await writeRows(chain, createOperations(earlier_operations));
+    chain.followerHeight = 0;
+    const signer = draft && signDraft(draft.name, createOperations(draft.operations));
+    const verdict = await writeRows(chain, createOperations(operations), {}, signer).then(
+      () => "paid",
+      (error) => error.code,
+    );
+    assert.deepEqual(
+      [verdict, chain.applied.length],
+      [writerCase.verdict, writerCase.applied_count],
+    );
+  });
+}
+
+test("a timeout beyond the range of a timer does not end a write", TIMEOUT, async (context) => {
+  for (const timeoutMs of [Infinity, 2 ** 31]) {
+    const rows = createRows(200);
+    assert.equal((await writeRows(startChain(context), rows, { timeoutMs })).appliedCount, 200);
+  }
 });

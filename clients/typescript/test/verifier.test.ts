@@ -1,6 +1,7 @@
 // The native verifier, on a receipt that the Rust code wrote and on proofs of other shapes.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { type PartialCertificate, type Receipt, ReceiptVerifier, type Vote } from "../src/index.js";
@@ -84,3 +85,12 @@ test("a proof needs two thirds of stake for one finalizing vote", async () => {
   const { evidence } = createRaw(confirm, 3);
   await assert.rejects(verify({ ...createRaw(confirm, 0, 3), evidence }), /invalid signature/);
 });
+
+const CASES_FILE = new URL("../../../finality-proof-cases.json", import.meta.url);
+const { chain_id, validators, cases } = JSON.parse(readFileSync(CASES_FILE, "utf8"));
+for (const { name, proof, is_valid } of cases) {
+  test(name, async () => {
+    const verification = verifyFinalityProof(proof, chain_id, new ValidatorSet(validators));
+    await (is_valid ? verification : assert.rejects(verification, /invalid signature/));
+  });
+}

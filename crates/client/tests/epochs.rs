@@ -375,3 +375,19 @@ fn a_verifier_ignores_the_parameters_of_a_later_release_and_a_node_does_not() {
     let error = verify_change(&genesis.create_keys(), handovers[0].change.clone()).unwrap_err();
     assert!(error.contains("\"max_fees\" is unknown"), "{error}");
 }
+
+#[test]
+fn the_verifier_gives_the_verdict_of_each_shared_proof() {
+    let text = include_str!("../../../clients/finality-proof-cases.json");
+    let file: serde_json::Value = serde_json::from_str(text).unwrap();
+    let mut genesis = Genesis::without_keys(3, (0..3).map(|node| (NodeIndex(node), 1)));
+    genesis.validators = serde_json::from_value(file["validators"].clone()).unwrap();
+    let mut spec = ChainSpec::new(genesis).unwrap();
+    spec.chain_id = serde_json::from_value(file["chain_id"].clone()).unwrap();
+    let keys = ValidatorKeys::new(&spec).unwrap();
+    let keys = EpochKeys::new(Arc::new(spec).into(), keys);
+    for case in file["cases"].as_array().unwrap() {
+        let proof: Certificate = serde_json::from_value(case["proof"].clone()).unwrap();
+        assert_eq!(keys.verify_certificate(&proof), case["is_valid"], "{}", case["name"]);
+    }
+}

@@ -42,6 +42,8 @@ export interface LaneOptions {
 /** The requests of a writer. Tests replace them by a model. */
 export interface LaneNetwork {
   getSlotDurationMs(): number;
+  /** At least the height of the state from which a node has conclusively refused a submission. */
+  getMaxRefusalHeight(): number;
   chooseExpirySlot(signal: AbortSignal): Promise<[chainId: Hex, expirySlot: number]>;
   getLane(sender: Hex, lane: Hex, minHeight: number, signal: AbortSignal): Promise<LaneRecord>;
   submitTransaction(signed: SignedTransaction, signal: AbortSignal): Promise<PaymentStatus>;
@@ -177,10 +179,7 @@ export class LaneWriter {
 
   /** Resolves to the failure of the first transaction that is not finalized. */
   async #runRound(start: LanePosition, signal: AbortSignal): Promise<Failure | undefined> {
-    const [settlements, roundHeight] = [
-      [] as Promise<Failure | undefined>[],
-      this.#progress.height,
-    ];
+    const [settlements, roundStart] = [[] as Promise<Failure | undefined>[], this.#progress];
     let [position, size, isStopped] = [start, FIRST_GROUP_SIZE, false];
     while (!isStopped && position.count - this.start.count < this.operations.length) {
       const startMs = performance.now();
@@ -197,7 +196,7 @@ export class LaneWriter {
       // block would be declined, and with it all later ones.
       const submissions = group.map(async (signed) => {
         const answer = this.#submitTransaction(signed, signal);
-        const settlement = this.#settleTransaction(signed, answer, roundHeight, signal);
+        const settlement = this.#settleTransaction(signed, answer, roundStart, signal);
         settlements.push(settlement);
         settlement.then(
           (failure) => (isStopped ||= !!failure),
@@ -237,8 +236,17 @@ export class LaneWriter {
       ) {
         const offered = this.operations.slice(index, index + this.#maxOperationCount);
         const signed = this.signer.signPrefix(chainId, minExpirySlot, position, offered);
-        const { operations, expiry_slot } = signed.transaction;
-        [position, index] = [advanceLane(position, operations), index + operations.length];
+        const { lane, lane_count, lane_digest, operations, expiry_slot } = signed.transaction;
+        const signedEnd = advanceLane({ lane, count: lane_count, digest: lane_digest }, operations);
+        position = advanceLane(position, offered.slice(0, operations.length));
+        index += operations.length;
+        if (
+          signedEnd.digest !== position.digest ||
+          lane.toLowerCase() !== position.lane.toLowerCase()
+        )
+          throw new RangeError(
+            `the signer's transaction for lane_count ${lane_count} has another lane or other operations`,
+          );
         if (this.options.isAtomic && index < this.operations.length)
           throw new RangeError(
             `one transaction holds only ${operations.length} of these operations`,
@@ -265,19 +273,23 @@ export class LaneWriter {
     });
   }
 
+  #raiseHeight(height: number): void {
+    this.#progress = { ...this.#progress, height: Math.max(this.#progress.height, height) };
+  }
+
   /** Later reads of the lane include the block of `response`. Returns its height, or 0. */
   #closeTransaction(signed: SignedTransaction, response: TerminalStatus): number {
     const height = "height" in response ? response.height : 0;
     this.#openTransactions.delete(signed.id);
-    this.#progress = { ...this.#progress, height: Math.max(this.#progress.height, height) };
+    this.#raiseHeight(height);
     return height;
   }
 
-  /** The round has read the lane at `roundHeight`. */
+  /** `roundStart` is the progress when the round began. */
   async #settleTransaction(
     signed: SignedTransaction,
     submission: Promise<PaymentStatus>,
-    roundHeight: number,
+    roundStart: LaneProgress,
     signal: AbortSignal,
   ): Promise<Failure | undefined> {
     const { id, transaction } = signed;
@@ -301,7 +313,12 @@ export class LaneWriter {
       const isDivisible = code === "too_large" && operationCount > 1 && !this.options.isAtomic;
       if (isDivisible)
         this.#maxOperationCount = Math.min(this.#maxOperationCount, operationCount >> 1);
-      const isLasting = isConclusive(error.cause) && !isDivisible && code !== "expiry_too_far";
+      // A node checks a transaction without the effects of its unfinalized predecessors.
+      const isFirst = startIndex === roundStart.appliedCount;
+      const isLasting =
+        isFirst && isConclusive(error.cause) && !isDivisible && code !== "expiry_too_far";
+      // The cause may be that these operations have applied, which an older lane would hide.
+      if (isLasting) this.#raiseHeight(this.network.getMaxRefusalHeight());
       return { startIndex, message, isLasting, decline };
     }
     const [height, appliedCount] = [
@@ -314,7 +331,7 @@ export class LaneWriter {
       this.#minExpirySlot = this.#maxSignedExpirySlot + 1;
       const message = `transaction ${id} is declined: ${response.decline_code}`;
       // An earlier decline is that of an equal id from another writer. Its cause may be gone.
-      return { startIndex, message, isLasting: height > roundHeight, decline: response };
+      return { startIndex, message, isLasting: height > roundStart.height, decline: response };
     }
     if (appliedCount > this.#progress.appliedCount)
       this.#recordProgress({ appliedCount, lastTransactionId: id, height });

@@ -1,17 +1,24 @@
 // Checks a finality proof against a validator set: rule R4 of docs/protocol.md, and the signatures.
 
+import { pippenger } from "@noble/curves/abstract/curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeInteger, normalizeKey, parseHex, parseInteger } from "../hex.js";
 import type { Certificate, Checkpoint, Hex, PartialCertificate, Vote } from "../types.js";
 import { hashParts } from "./hashes.js";
-import type { ValidatorSet } from "./validator-set.js";
+import type { PublicKey, ValidatorSet } from "./validator-set.js";
 
 const SIGNATURE_DOMAIN = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** The upper 32 bits of a round are its epoch. */
 const ROUNDS_PER_EPOCH = 2n ** 32n;
 const NO_QUORUM = "finality_proof has no finalizing vote by two thirds of stake";
+const INVALID_SIGNATURE = "finality_proof has an invalid signature";
+/** A piece with an invalid raw signature passes with a probability of 2^-64. */
+const WEIGHT_BYTES = 8;
 const bls = bls12_381.shortSignatures;
+
+type Signature = typeof bls12_381.G1.Point.BASE;
 
 export function getRoundEpoch(round: number): number {
   return Number(parseInteger("round", round) / ROUNDS_PER_EPOCH);
@@ -54,7 +61,7 @@ function computeSigningRoot(chainId: Hex, { source, target }: Vote): Uint8Array 
 }
 
 /** The curve point that validators sign for `vote`. */
-export function hashVote(chainId: Hex, vote: Vote): typeof bls12_381.G1.Point.BASE {
+export function hashVote(chainId: Hex, vote: Vote): Signature {
   return bls.hash(computeSigningRoot(chainId, vote), SIGNATURE_DOMAIN);
 }
 
@@ -120,24 +127,44 @@ function findFinalizedSource(proof: Certificate, validators: ValidatorSet): Chec
   return finalized.source;
 }
 
+/** Refuses points outside the subgroup, and the point at infinity. */
+function decodeSignature(text: Hex): Signature {
+  const signature = bls12_381.G1.Point.fromBytes(parseHex("signature", text, 48));
+  if (signature.is0()) throw new Error(INVALID_SIGNATURE);
+  return signature;
+}
+
+/**
+ * One signature and key that match only if the evidence is valid for each signer. Raw signatures get
+ * random weights, so neither invalid signatures nor opposite keys cancel.
+ */
+async function combineEvidence(
+  partial: PartialCertificate,
+  validators: ValidatorSet,
+): Promise<[Signature, PublicKey]> {
+  const [{ evidence }, keys] = [partial, await validators.getKeys(listSigners(partial))];
+  if ("proof" in evidence) {
+    for (const { validator, extra_count } of evidence.proof.repeats)
+      keys.push(validators.getKey(validator).multiplyUnsafe(BigInt(extra_count)));
+    return [decodeSignature(evidence.proof.signature), keys.reduce((sum, key) => sum.add(key))];
+  }
+  if (evidence.raw.length !== keys.length)
+    throw new Error(`${INVALID_SIGNATURE} count, expected ${keys.length}`);
+  const weights = keys.map(() => 1n + bytesToNumberBE(randomBytes(WEIGHT_BYTES)));
+  return [
+    pippenger(bls12_381.G1.Point, evidence.raw.map(decodeSignature), weights),
+    pippenger(bls12_381.G2.Point, keys, weights),
+  ];
+}
+
 async function checkSignature(
   partial: PartialCertificate,
   chainId: Hex,
   validators: ValidatorSet,
 ): Promise<void> {
-  const { evidence } = partial;
-  const signers = listSigners(partial);
-  if (!("proof" in evidence) && evidence.raw.length !== signers.length)
-    throw new Error(`finality_proof has an invalid signature count, expected ${signers.length}`);
-  let keySum = await validators.sumKeys(signers);
-  for (const { validator, extra_count } of "proof" in evidence ? evidence.proof.repeats : [])
-    keySum = keySum.add(validators.getKey(validator).multiplyUnsafe(BigInt(extra_count)));
-  const signatures = "proof" in evidence ? [evidence.proof.signature] : evidence.raw;
-  const signatureSum = bls.aggregateSignatures(
-    signatures.map((text) => parseHex("signature", text, 48)),
-  );
-  if (!bls.verify(signatureSum, hashVote(chainId, partial.vote), keySum))
-    throw new Error("finality_proof has an invalid signature");
+  const [signature, key] = await combineEvidence(partial, validators);
+  if (!bls.verify(signature, hashVote(chainId, partial.vote), key))
+    throw new Error(INVALID_SIGNATURE);
 }
 
 /** Returns the checkpoint that `validators` have finalized with `proof`, or throws. */

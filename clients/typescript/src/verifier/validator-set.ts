@@ -63,13 +63,14 @@ export class ValidatorSet {
     return validator.key;
   }
 
-  async sumKeys(signers: Iterable<number>): Promise<PublicKey> {
-    let [sum, decodedCount] = [Point.ZERO, 0];
+  async getKeys(signers: Iterable<number>): Promise<PublicKey[]> {
+    let decodedCount = 0;
+    const keys: PublicKey[] = [];
     for (const index of signers) {
       if (!this.#getValidator(index).key && ++decodedCount % KEYS_PER_TASK === 0) await sleep(0);
-      sum = sum.add(this.getKey(index));
+      keys.push(this.getKey(index));
     }
-    return sum;
+    return keys;
   }
 
   #getValidator(index: number) {

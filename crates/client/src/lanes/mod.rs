@@ -1,6 +1,8 @@
 //! Lanes: the ledger applies each operation of a lane once and in order, whoever sends it and however
 //! often. Read [`LaneWriter`] first. A [`Draft`] collects its signatures from several people.
 
+#[cfg(test)]
+mod case_tests;
 mod draft;
 #[cfg(test)]
 mod model;

@@ -36,6 +36,8 @@ pub struct Chain {
     pub statuses: HashMap<PaymentId, PaymentResponse>,
     /// While set, lanes are read from a node whose data was rolled back to this height.
     pub rollback_height: Option<u64>,
+    /// While set, lanes are read from a follower that stays at this height unless `min_height` is higher.
+    pub follower_height: Option<u64>,
     /// The time in which the client's uplink carries one entry.
     pub entry_upload_time: Duration,
     /// The longest time from a submission to the end of its upload.
@@ -59,6 +61,10 @@ impl Chain {
 
     /// The balance after the operations, whatever their lane position.
     fn execute_operations(&self, transaction: &Transaction) -> Result<u64, Outcome> {
+        let mut applied = self.applied.values().flatten();
+        if applied.any(|operation| matches!(operation, Operation::SetSigners(_))) {
+            return Err(Outcome::Unauthorized);
+        }
         (0..).zip(&transaction.operations).try_fold(self.balance, |balance, (index, operation)| {
             match operation {
                 Operation::Transfer { recipient, .. }
@@ -66,6 +72,7 @@ impl Chain {
                 {
                     Err(Outcome::OperationFrozen(index))
                 }
+                Operation::Mint { amount, .. } => Ok(balance + amount),
                 _ => (balance.checked_sub(operation.get_amount().unwrap_or(0)))
                     .ok_or(Outcome::OperationUnderfunded(index)),
             }
@@ -168,6 +175,7 @@ impl ModelNetwork {
             pool: Vec::new(),
             statuses: HashMap::new(),
             rollback_height: None,
+            follower_height: None,
             entry_upload_time: Duration::ZERO,
             max_upload_delay: Duration::ZERO,
             uplink_idle_time: Instant::now(),
@@ -219,6 +227,10 @@ impl LaneNetwork for ModelNetwork {
         SLOT_DURATION
     }
 
+    fn get_max_refusal_height(&self) -> Height {
+        Height(self.chain.lock().get_height())
+    }
+
     async fn choose_expiry_slot(&self) -> Result<(Hash, u32), ClientError> {
         let expiry_slot = self.chain.lock().get_height() as u32 + 15;
         self.transmit_message().await.map(|()| (CHAIN_ID, expiry_slot))
@@ -234,7 +246,8 @@ impl LaneNetwork for ModelNetwork {
             let mut chain = self.chain.lock();
             let lag =
                 if chain.fault_probability > 0.0 { chain.generator.random_range(0..=3) } else { 0 };
-            let height = chain.get_height().saturating_sub(lag).max(min_height.0);
+            let height = chain.follower_height.unwrap_or(chain.get_height().saturating_sub(lag));
+            let height = height.max(min_height.0);
             let height = chain.rollback_height.unwrap_or(height);
             if height < min_height.0 {
                 return Err(create_refusal(ErrorCode::Syncing, Outcome::Paid));

@@ -1,6 +1,6 @@
 //! The requests of a [`LaneWriter`](super::LaneWriter). Tests replace them by a model in virtual time.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use slotfin_types::{
     AccountKey, Hash, Height, LaneId,
@@ -9,10 +9,13 @@ use slotfin_types::{
 
 use crate::{Client, ClientError, SubmitError, TransactionWithId};
 
-/// Each method is that of [`Client`] with the same name.
+/// An undocumented method is that of [`Client`] with the same name.
 #[allow(async_fn_in_trait, reason = "no other crate can name this trait")]
 pub trait LaneNetwork {
     fn get_slot_duration(&self) -> Duration;
+
+    /// At least the height of the state from which a node has conclusively refused a submission.
+    fn get_max_refusal_height(&self) -> Height;
 
     async fn choose_expiry_slot(&self) -> Result<(Hash, u32), ClientError>;
 
@@ -37,6 +40,11 @@ pub trait LaneNetwork {
 impl LaneNetwork for Client {
     fn get_slot_duration(&self) -> Duration {
         self.get_slot_duration()
+    }
+
+    /// The client fetches a node's status after each such refusal.
+    fn get_max_refusal_height(&self) -> Height {
+        Height(self.nodes.iter().map(|node| node.finalized_height.load(Relaxed)).max().unwrap_or(0))
     }
 
     async fn choose_expiry_slot(&self) -> Result<(Hash, u32), ClientError> {

@@ -297,7 +297,7 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
             size = self.resize_group(size, start_time.elapsed());
             for sent in group {
                 is_previous_acknowledged &= sent.as_ref().is_ok_and(is_acknowledged);
-                settlements.push_back(self.settle_transaction(sent, progress.height));
+                settlements.push_back(self.settle_transaction(sent, progress));
             }
         }
         while let Some(result) = settlements.next().await {
@@ -376,6 +376,16 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
                     Err(_) => break,
                 };
             let body = &transaction.signed.transaction;
+            if (body.lane, body.lane_count, body.lane_digest)
+                != (position.lane, position.count, position.digest)
+                || !offered.starts_with(&body.operations)
+            {
+                let message = format!(
+                    "the signer's transaction for lane_count {} has another lane or other operations",
+                    position.count
+                );
+                return Err(Failure::new(index, message, true));
+            }
             if self.options.is_atomic && body.operations.len() < remaining.len() {
                 let message = format!(
                     "one transaction holds only {} of these {} operations",
@@ -406,11 +416,11 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
         state.progress.height = state.progress.height.max(response.height.unwrap_or_default());
     }
 
-    /// The lane's progress after `sent`. The round has read the lane at `round_height`.
+    /// The lane's progress after `sent`. `round_start` is its progress when the round began.
     async fn settle_transaction(
         &self,
         sent: Result<SentTransaction, Failure>,
-        round_height: Height,
+        round_start: LaneProgress,
     ) -> Result<LaneProgress, Failure> {
         let SentTransaction { transaction, answer } = sent?;
         let (id, body) = (transaction.id, &transaction.signed.transaction);
@@ -422,7 +432,12 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
                 response
             }
             Err(SubmitError::NotAccepted(error)) => {
-                return Err(self.convert_refusal(start_index, operation_count, &error));
+                return Err(self.convert_refusal(
+                    start_index,
+                    operation_count,
+                    round_start,
+                    &error,
+                ));
             }
             _ => (self.wait_for_transaction(&transaction).await)
                 .map_err(|error| Failure::new(start_index, error, false))?,
@@ -439,7 +454,7 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
             state.min_expiry_slot = state.max_signed_expiry_slot.saturating_add(1);
         }
         // An earlier decline is that of an equal id from another writer. Its cause may be gone.
-        Err(Failure::new(start_index, message, height > round_height)
+        Err(Failure::new(start_index, message, height > round_start.height)
             .with_decline(response.decline_code, response.operation_index))
     }
 
@@ -447,6 +462,7 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
         &self,
         start_index: usize,
         operation_count: usize,
+        round_start: LaneProgress,
         error: &ClientError,
     ) -> Failure {
         let is_lasting = match error.get_code() {
@@ -456,8 +472,14 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
                 false
             }
             Some(ErrorCode::ExpiryTooFar) => false,
-            _ => error.is_conclusive(),
+            // A node checks a transaction without the effects of its unfinalized predecessors.
+            _ => error.is_conclusive() && start_index == round_start.applied_count,
         };
+        if is_lasting {
+            // The cause may be that these operations have applied, which an older lane would hide.
+            let (height, mut state) = (self.network.get_max_refusal_height(), self.state.lock());
+            state.progress.height = state.progress.height.max(height);
+        }
         let mut failure = Failure::new(start_index, error, is_lasting);
         failure.rejection.error_code = error.get_code();
         match error {
