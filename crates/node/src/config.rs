@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use slotfin_api::ApiConfig;
 use slotfin_api::IpNetwork;
@@ -19,6 +19,10 @@ use slotfin_types::{
 
 /// Holds over 100,000 entries of `network.peers`.
 const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// The lists that may hold tokens or passwords. No error quotes their values.
+const SECRET_KEYS: [&str; 4] =
+    ["key_command", "next_key_command", "upstreams", "chain.archive_urls"];
 
 /// 100 years.
 const MAX_CLOCK_ADVANCE_MS: u64 = 36_525 * 86_400_000;
@@ -161,13 +165,37 @@ pub(crate) fn read_config_file<T>(
     parse_text(&text).with_context(|| format!("invalid configuration file {}", path.display()))
 }
 
+/// The line and the column of `error`. Its own text quotes the line, which may hold a secret.
+fn format_position(text: &str, error: &toml::de::Error) -> String {
+    let Some(prefix) = error.span().and_then(|span| text.get(..span.start)) else {
+        return String::new();
+    };
+    let column = prefix.chars().rev().take_while(|character| *character != '\n').count() + 1;
+    format!("line {}, column {column}: ", prefix.split('\n').count())
+}
+
 pub(crate) fn parse_config_text<T: Serialize + DeserializeOwned>(text: &str) -> anyhow::Result<T> {
-    let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
-    let config: T = serde_path_to_error::deserialize(deserializer)?;
+    let text = text.trim_start_matches('\u{feff}');
+    let deserializer = toml::Deserializer::parse(text)
+        .map_err(|error| anyhow!("{}{}", format_position(text, &error), error.message()))?;
+    let config: T = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+        let (key, position) = (error.path().to_string(), format_position(text, error.inner()));
+        match key.split('[').next() {
+            Some(name) if SECRET_KEYS.contains(&name) && name == key => {
+                anyhow!("{position}{key} must be a list of strings, such as [\"a\", \"b\"]")
+            }
+            Some(name) if SECRET_KEYS.contains(&name) => {
+                anyhow!("{position}{key} must be a string")
+            }
+            Some(".") => anyhow!("{}", error.inner().message()),
+            _ => anyhow!("{position}{key}: {}", error.inner().message()),
+        }
+    })?;
     // Invalid bytes are harmless in a comment, but in a path they would select another file.
     let values = toml::to_string(&config)?;
     if let Some(line) = values.lines().find(|line| line.contains(char::REPLACEMENT_CHARACTER)) {
-        bail!("{line} has bytes that are not UTF-8; save the file as UTF-8");
+        let key = line.split_once(" = ").map_or("a value", |(key, _)| key);
+        bail!("{key} has bytes that are not UTF-8; save the file as UTF-8");
     }
     Ok(config)
 }
@@ -301,6 +329,23 @@ mod tests {
             ),
         ] {
             assert!(get_error(&text).contains(expected), "{}", get_error(&text));
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line_but_no_value_that_may_hold_a_secret() {
+        for (text, expected) in [
+            ("key_command = 'get --token=secret'", "line 5, column 15: key_command must be"),
+            ("next_key_command = ['get', 'secret' 'key']", "line 5, column 37: missing comma"),
+            ("next_key_command = ['get', 314159]", "line 5, column 28: next_key_command[1] must"),
+            ("next_key_comand = ['get', 'secret']", "unknown field `next_key_comand`"),
+            ("next_key_command = ['secret', '\u{fffd}']", "next_key_command has bytes that"),
+            ("[chain]\narchive_urls = 'https://user:secret@a'", "chain.archive_urls must be"),
+            ("[chain]\narchive_urls = [https://user:secret@a]", "line 6, column 17"),
+        ] {
+            let error = get_error(text);
+            let has_secret = error.contains("secret") || error.contains("314159");
+            assert!(error.contains(expected) && !has_secret, "{error}");
         }
     }
 

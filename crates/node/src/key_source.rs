@@ -50,7 +50,11 @@ impl KeySource {
             NodeSecrets::parse_json(&decode_text(&output))
                 .map_err(|reason| anyhow!("its output is no key file: {reason}"))
         };
-        read_output().with_context(|| format!("command {program:?}"))
+        // A command line that is not split into words has its arguments in `program`.
+        let name = (program
+            .split_once(|character: char| character.is_whitespace() || character == '='))
+        .map_or(program.clone(), |(first_word, _)| format!("{first_word}..."));
+        read_output().with_context(|| format!("command {name:?}"))
     }
 }
 
@@ -186,6 +190,8 @@ mod tests {
         for (words, expected) in [
             (&[][..], "names no program"),
             (&["./absent", "secret"], "cannot start it: No such file"),
+            (&["get-key --token secret"], "command \"get-key...\": cannot start it"),
+            (&["TOKEN=secret", "get-key"], "command \"TOKEN...\": cannot start it"),
             (&["sh", "-c", "cat secret; echo secret >&2; exit 7"], "exit status: 7"),
             (&["echo", r#"{"format_version": "secret"}"#], "its output is no key file: line 1"),
             (&["true"], "its output is no key file"),
