@@ -69,6 +69,12 @@ impl BlockTree {
         self.payment_count
     }
 
+    /// The number of blocks in the longest branch.
+    pub fn compute_depth(&self) -> u64 {
+        let heights = self.leaves.iter().map(|root| self.blocks[root].block.header.height);
+        heights.max().map_or(0, |height| height.0 - self.base_header.height.0)
+    }
+
     /// Searches the held blocks, the base and its recent ancestors.
     pub fn find_header(&self, root: &Hash) -> Option<BlockHeader> {
         if *root == self.base_root {

@@ -85,7 +85,7 @@ impl PendingProposals {
         context: &mut Context,
         importer: &mut BlockImporter,
         fetches: &mut Fetches,
-        is_state_at_tip: bool,
+        can_import: bool,
     ) -> Option<ImportStep> {
         let due = self.0.iter_mut().enumerate().filter(|(_, proposal)| proposal.is_due);
         let (index, proposal) = due.min_by_key(|(_, proposal)| Reverse(proposal.header.slot))?;
@@ -96,7 +96,7 @@ impl PendingProposals {
             || importer.tree().contains(&proposal.root)
         {
             self.0.remove(index);
-        } else if is_state_at_tip {
+        } else if can_import {
             return Some(proposal.attempt_import(context, importer, fetches));
         }
         Some(ImportStep::Advanced)

@@ -8,12 +8,12 @@ use crate::{download::check_header_limits, step::ImportStep};
 
 impl Chain {
     pub(super) fn advance_proposals(&mut self) -> bool {
-        let is_state_at_tip = self.is_state_at_tip();
+        let can_import = self.can_import_blocks();
         let step = self.proposals.run_step(
             &mut self.context,
             &mut self.importer,
             &mut self.fetches,
-            is_state_at_tip,
+            can_import,
         );
         self.apply_import_step(step)
     }

@@ -64,3 +64,22 @@ fn check_backup_blocks(block_size: u32) {
     cluster.run_for(2 * SLOT_MS - cluster.now);
     cluster.build_block(0, Slot(2), roots[0]);
 }
+
+#[test]
+fn a_node_with_a_stalled_disk_imports_a_bounded_number_of_blocks_and_catches_up() {
+    const STALLED_SLOT_COUNT: u64 = 12;
+    let mut cluster = Cluster::with_block_size(3, 3, MAX_BLOCK_PAYMENTS);
+    cluster.max_amount = 1;
+    cluster.finalize_slots(2, 100);
+    cluster.nodes[2].store_idle_time = cluster.now + (STALLED_SLOT_COUNT + 1) * SLOT_MS;
+    let mut roots = Vec::new();
+    for _ in 0..STALLED_SLOT_COUNT {
+        roots.push(cluster.finalize_slot(0, 25_000).root);
+        cluster.send_fetch(2, roots[roots.len() - 1], 0, true);
+    }
+    let imported_count = roots.iter().filter(|root| cluster.nodes[2].has_imported(**root)).count();
+    assert!(imported_count <= 6, "the stalled node holds {imported_count} blocks");
+
+    cluster.finalize_slots(5, 100);
+    cluster.assert_same_history(2, 0);
+}
