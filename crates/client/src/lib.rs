@@ -27,6 +27,7 @@ mod endpoint;
 mod error;
 mod events;
 mod failover;
+mod finalized_signature;
 mod follower;
 mod hedge_budget;
 mod hedging;

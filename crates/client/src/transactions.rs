@@ -127,17 +127,6 @@ impl Client {
         self.wait_for_submission(Submission::Transaction(transaction)).await
     }
 
-    /// Whether the chain holds the id of `transaction` with its last signature, and not with that of
-    /// another signer of the id; see [`WalletKey::create_unique_transaction_signature`].
-    pub async fn is_signature_finalized(
-        &self,
-        transaction: &TransactionWithId,
-    ) -> Result<bool, ClientError> {
-        let last_index = transaction.signed.transaction.count_entries() - 1;
-        let receipt = self.fetch_receipt(transaction.id.derive_entry_id(last_index as u8)).await?;
-        Ok(transaction.signed.encode_entries(&receipt.chain_id).last() == Some(&receipt.payment))
-    }
-
     /// [`Client::check_payment_chain`] for a transaction.
     pub fn check_transaction_chain(
         &self,

@@ -59,7 +59,7 @@ impl AmountArgs {
         run_transaction(options, |options, sender| {
             let reference =
                 reference.unwrap_or_else(|| options.choose_reference(sender, sender, amount));
-            Ok(vec![create_operation(amount, reference)])
+            vec![create_operation(amount, reference)]
         })
     }
 }
@@ -76,7 +76,7 @@ fn set_frozen(
     FreezeArgs { account, options }: FreezeArgs,
     is_frozen: bool,
 ) -> anyhow::Result<ExitCode> {
-    run_transaction(options, |_, _| Ok(vec![Operation::SetFrozen { account, is_frozen }]))
+    run_transaction(options, |_, _| vec![Operation::SetFrozen { account, is_frozen }])
 }
 
 /// Runs `action`.

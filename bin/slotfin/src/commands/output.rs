@@ -12,6 +12,7 @@ use slotfin_types::{
 
 /// The payment may still be finalized, so a script must not pay again.
 pub const UNDECIDED_EXIT_CODE: u8 = 3;
+const USAGE_EXIT_CODE: u8 = 2;
 /// The error code for a `--name` that has applied other operations.
 pub const LANE_MISMATCH_CODE: &str = "lane_mismatch";
 
@@ -92,6 +93,13 @@ impl Output {
         eprintln!("error: {error:#}");
         let _ = self.report_error(Err(error));
         Ok(UNDECIDED_EXIT_CODE.into())
+    }
+
+    /// Prints why the command line is invalid.
+    pub fn report_usage_error(self, error: &anyhow::Error) -> anyhow::Result<ExitCode> {
+        eprintln!("error: {error:#}");
+        self.print_json_error("malformed", &format!("{error:#}"))?;
+        Ok(USAGE_EXIT_CODE.into())
     }
 
     /// Prints an error object if JSON was requested.

@@ -22,7 +22,5 @@ pub struct Args {
 
 /// Sends the operation.
 pub fn run(Args { keys, threshold, options }: Args) -> anyhow::Result<ExitCode> {
-    run_transaction(options, |_, _| {
-        Ok(vec![Operation::SetSigners(SignerSet::new(keys, threshold))])
-    })
+    run_transaction(options, |_, _| vec![Operation::SetSigners(SignerSet::new(keys, threshold))])
 }

@@ -4,6 +4,8 @@
 mod changes;
 mod damaged_index;
 mod fixture_network;
+mod flag_pairs;
+mod lying_node;
 mod merchant;
 mod network;
 mod payrolls;

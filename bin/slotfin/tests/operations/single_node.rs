@@ -10,7 +10,8 @@ use slotfin_testkit::{ReservedPort, reserve_ports};
 use crate::{
     network::RETRY_FLAG,
     support::{
-        ChildGuard, assert_output, create_command, fetch_json, run_json_command, wait_until,
+        ChildGuard, assert_output, create_command, fetch_json, run_command, run_json_command,
+        wait_until,
     },
 };
 
@@ -66,6 +67,11 @@ impl SingleNode {
         (0..40)
             .rev()
             .fold(arguments, |text, index| text.replace(&format!("@{index}"), &get_address(index)))
+    }
+
+    /// The exit code, and standard error followed by standard output.
+    pub fn run_command(&self, arguments: &str) -> (Option<i32>, String) {
+        run_command(&mut create_command(self.directory.path(), &self.expand_arguments(arguments)))
     }
 
     /// The JSON output.

@@ -1,14 +1,13 @@
 //! Refuses the payrolls of earlier releases. No lane knows their payments, so it would pay them again.
 
-use std::{fs, io::Read as _, path::Path, process::ExitCode};
+use std::{fs, io::Read as _, path::Path};
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use serde::Deserialize;
 use slotfin_types::AccountKey;
 
-use crate::commands::{output::Output, state_directory::StateDirectory, transaction::LaneName};
+use crate::commands::{state_directory::StateDirectory, transaction::LaneName};
 
-const USAGE_EXIT_CODE: u8 = 2;
 /// The first line of a marker or a state file is shorter.
 const MAX_HEADER_BYTES: u64 = 1 << 16;
 /// Linux opens no path with more symbolic links.
@@ -32,16 +31,13 @@ impl RemovedFlags {
     }
 }
 
-/// Reports a command line of an earlier release.
-pub fn refuse_command(output: Output) -> anyhow::Result<ExitCode> {
-    let message = format!(
+/// The usage error for a command line of an earlier release.
+pub fn create_upgrade_error() -> anyhow::Error {
+    anyhow!(
         "nothing was sent. `pay --file` now needs --name NAME, such as --name 2027-02, and pays each row \
          once for that name. --repeat, --skip-paid, --allow-missing-history, --assume-no-rollback and \
          --trust-state-dir are removed. {UPGRADE_STEP}"
-    );
-    eprintln!("error: {message}");
-    output.print_json_error("malformed", &message)?;
-    Ok(USAGE_EXIT_CODE.into())
+    )
 }
 
 #[derive(Deserialize)]

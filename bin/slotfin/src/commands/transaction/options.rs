@@ -2,11 +2,14 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{bail, ensure};
 use slotfin_client::{Client, LaneError, TransactionSigner, WalletKey};
 use slotfin_types::{AccountKey, Reference};
 
-use super::{LaneName, LaneRun, drafting::DraftOptions};
+use super::{
+    LaneName, LaneRun,
+    drafting::{DraftOptions, DraftRequest},
+};
 use crate::commands::{
     client_options::{NodeOptions, TimeoutOption},
     output::Output,
@@ -14,9 +17,9 @@ use crate::commands::{
     trust_options::TrustOptions,
 };
 
-/// The sender, its keys, and how its operations are sent.
+/// The sender, its keys, and how its operations are sent. clap waives a `requires` whose target
+/// conflicts with a present flag, so [`Self::select_mode`] has the rules between these flags.
 #[derive(clap::Args)]
-#[command(mut_arg("genesis", |argument| argument.requires("name")))]
 pub struct TransactionOptions {
     /// A wallet file that signs, from `slotfin keygen wallet`; repeat it for several signers
     #[arg(long, value_name = "FILE", required_unless_present_any = ["devnet_wallet", "draft"])]
@@ -37,26 +40,86 @@ pub struct TransactionOptions {
     pub settlement: SettlementOptions,
 }
 
+/// What a command does with its operations.
+pub enum SendingMode {
+    /// Sends them in a new transaction.
+    WithoutLane,
+    /// Sends those that the lane of this name lacks.
+    Lane(LaneName),
+    /// Writes those to a draft.
+    Draft(LaneName, DraftRequest),
+}
+
+/// [`TransactionOptions`] in which every flag has an effect.
+pub struct TransactionCommand {
+    key_files: Vec<PathBuf>,
+    devnet_wallets: Vec<u64>,
+    sender: Option<AccountKey>,
+    pub mode: SendingMode,
+    pub settlement: SettlementOptions,
+}
+
+/// Fails if one of `flags`, each with whether it is present, would be ignored under `condition`.
+pub fn refuse_flags(condition: &str, flags: &[(&str, bool)]) -> anyhow::Result<()> {
+    match flags.iter().find(|(_, is_present)| *is_present) {
+        Some((flag, _)) => bail!("{flag} cannot be used {condition}"),
+        None => Ok(()),
+    }
+}
+
 impl TransactionOptions {
+    /// Every error is a usage error.
+    pub fn select_mode(self) -> anyhow::Result<TransactionCommand> {
+        let Self { key_file, devnet_wallet, sender, name, draft, settlement } = self;
+        ensure!(
+            sender.is_some() || key_file.len() + devnet_wallet.len() == 1,
+            "expected --from, or exactly one key"
+        );
+        let mode = match (name, draft.into_request()?) {
+            (Some(name), Some(request)) => {
+                refuse_flags("with --draft", &[("--timeout-s", settlement.has_timeout())])?;
+                SendingMode::Draft(name, request)
+            }
+            (Some(name), None) => SendingMode::Lane(name),
+            (None, request) => {
+                let flags =
+                    [("--draft", request.is_some()), ("--genesis", settlement.genesis.is_some())];
+                refuse_flags("without --name", &flags)?;
+                SendingMode::WithoutLane
+            }
+        };
+        let (key_files, devnet_wallets) = (key_file, devnet_wallet);
+        Ok(TransactionCommand { key_files, devnet_wallets, sender, mode, settlement })
+    }
+}
+
+impl TransactionCommand {
     /// Reads the keys.
     pub fn load_signer(&self) -> anyhow::Result<TransactionSigner> {
         let devnet_keys =
-            self.devnet_wallet.iter().map(|index| Ok(WalletKey::derive_devnet(*index)));
-        let keys = self.key_file.iter().map(|path| WalletKey::read_file(path)).chain(devnet_keys);
+            self.devnet_wallets.iter().map(|index| Ok(WalletKey::derive_devnet(*index)));
+        let keys = self.key_files.iter().map(|path| WalletKey::read_file(path)).chain(devnet_keys);
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        let own_account = keys.first().filter(|_| keys.len() == 1).map(WalletKey::get_account);
-        let sender = self.sender.or(own_account).context("expected --from, or exactly one key")?;
+        let sender = self.sender.unwrap_or_else(|| keys[0].get_account());
         Ok(TransactionSigner::new(sender, keys))
     }
 
-    /// Whether these options allow a plain payment.
+    /// Whether a single transfer can be a plain payment.
     pub fn is_plain(&self) -> bool {
-        self.name.is_none() && self.sender.is_none()
+        matches!(self.mode, SendingMode::WithoutLane) && self.sender.is_none()
     }
 
     /// Whether the command only writes a draft.
     pub fn is_draft(&self) -> bool {
-        self.draft.draft.is_some()
+        matches!(self.mode, SendingMode::Draft(..))
+    }
+
+    /// The value of `--name`.
+    pub fn get_name(&self) -> Option<&LaneName> {
+        match &self.mode {
+            SendingMode::WithoutLane => None,
+            SendingMode::Lane(name) | SendingMode::Draft(name, _) => Some(name),
+        }
     }
 
     /// The default reference: derived from `--name`, so that a repetition is equal, or else random.
@@ -66,7 +129,7 @@ impl TransactionOptions {
         account: AccountKey,
         amount: u64,
     ) -> Reference {
-        match &self.name {
+        match self.get_name() {
             Some(name) => name.derive_reference(sender, account, amount),
             None => Reference(rand::random()),
         }
@@ -79,15 +142,15 @@ impl TransactionOptions {
         signer: &TransactionSigner,
         run: LaneRun<'_>,
     ) -> anyhow::Result<ExitCode> {
-        match &self.draft.draft {
-            Some(path) => {
+        match &self.mode {
+            SendingMode::Draft(_, request) => {
                 ensure!(
                     !run.get_remaining().is_empty(),
                     "this --name has already applied these operations"
                 );
-                self.draft.create_draft(client, signer, &run, path, self.settlement.output).await
+                request.create_draft(client, signer, &run, self.settlement.output).await
             }
-            None => run.write_operations().await,
+            SendingMode::Lane(_) | SendingMode::WithoutLane => run.write_operations().await,
         }
     }
 }
@@ -112,6 +175,11 @@ pub struct SettlementOptions {
 }
 
 impl SettlementOptions {
+    /// Whether `--timeout-s` is present.
+    pub fn has_timeout(&self) -> bool {
+        self.timeout.get_timeout().is_some()
+    }
+
     /// `None` without `--genesis`.
     pub fn get_trust(&self) -> Option<TrustOptions> {
         Some(TrustOptions { genesis: self.genesis.clone()?, checkpoint: self.checkpoint.clone() })
