@@ -17,7 +17,7 @@ pub fn rebuild_final_state(
     seed: Seed,
     load_genesis_state: impl FnOnce() -> Result<FinalizedState, String>,
 ) -> Result<Ledger, String> {
-    let snapshots = SnapshotStore::open(directory).map_err(|error| error.to_string())?;
+    let snapshots = SnapshotStore::open_read_only(directory);
     let heights = snapshots.list_heights().map_err(|error| error.to_string())?;
     let states = (heights.into_iter().filter(|height| *height < reader.get_tip().height))
         .filter_map(|height| load_snapshot(&snapshots, height, seed, &Default::default()));
@@ -29,7 +29,12 @@ pub fn rebuild_final_state(
         }
     }
     execute_to_tip(Ledger::new(sets.clone(), load_genesis_state()?), reader).map_err(|error| {
-        first_error.unwrap_or_else(|| format!("no snapshot below the tip is usable, and {error}"))
+        let error = first_error
+            .unwrap_or_else(|| format!("no snapshot below the tip is usable, and {error}"));
+        match snapshots.take_read_failure().or_else(|| reader.take_read_failure()) {
+            Some(failure) => format!("{error}; {failure}"),
+            None => error,
+        }
     })
 }
 

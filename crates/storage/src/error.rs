@@ -8,6 +8,9 @@ use std::{
 
 use slotfin_types::{Hash, Height};
 
+/// The `errno` of a bad sector, and of a volume that times out.
+pub(crate) const EIO: i32 = 5;
+
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -87,14 +90,21 @@ impl StorageError {
             if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
     }
 
-    /// Whether stored data is absent, truncated, corrupt or on an unreadable sector, as opposed to
-    /// a failure of the environment such as a permission or a descriptor limit.
+    /// Whether stored data is absent, or was read and is truncated or corrupt. Only this permits
+    /// removing data or setting a flag: a read that fails says nothing about the stored bytes.
     pub fn is_data_loss(&self) -> bool {
-        const EIO: i32 = 5;
         let Self::Io { operation: "open" | "read", cause, .. } = self else { return false };
         self.is_not_found()
             || matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-            || cause.raw_os_error() == Some(EIO)
+    }
+
+    /// Whether data is lost or its device fails to read it, as opposed to a failure of the
+    /// environment such as a permission or a descriptor limit. The caller may use another copy, and
+    /// may replace the data by a verified one.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_data_loss()
+            || matches!(self, Self::Io { operation: "open" | "read", cause, .. }
+                if cause.raw_os_error() == Some(EIO))
     }
 }
 
@@ -106,5 +116,19 @@ pub(crate) fn tolerate_data_loss<T>(result: Result<T>) -> Result<Option<T>> {
             Ok(None)
         }
         result => result.map(Some),
+    }
+}
+
+/// Calls `read_earlier_format` if `result` shows bytes that are not of the current format. If they are
+/// of neither, the error is that of `result`.
+pub(crate) fn fall_back_to_earlier_format<T>(
+    result: Result<T>,
+    read_earlier_format: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    match result {
+        Err(error) if error.is_data_loss() => {
+            read_earlier_format().map_err(|other| if other.is_data_loss() { error } else { other })
+        }
+        result => result,
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     chain::{LOCK_NAME, TIP_NAME},
     disk::{open_if_present, open_or_create, replace_file},
     double_buffer::{list_copy_paths, read_newest_value},
-    error::tolerate_data_loss,
+    error::{fall_back_to_earlier_format, tolerate_data_loss},
     manifest::MANIFEST_NAME,
     record,
     supersession::has_supersession_marker,
@@ -69,12 +69,10 @@ impl NodeRecord {
 
     /// Reads the record of any format version.
     pub(crate) fn decode_file(file: &dyn DiskFile) -> Result<Self> {
-        match record::read_value(file, 0) {
-            Ok((record, identities, has_placeholders)) => {
-                Ok(Self { identities, has_placeholders, ..record })
-            }
-            Err(_) => record::read_value(file, 0),
-        }
+        let result = record::read_value(file, 0).map(|(record, identities, has_placeholders)| {
+            Self { identities, has_placeholders, ..record }
+        });
+        fall_back_to_earlier_format(result, || record::read_value(file, 0))
     }
 
     /// The first copies of the tracked buffers that have lost all their content.

@@ -9,7 +9,8 @@ use ssz_derive::{Decode, Encode};
 
 use crate::{
     DataDirectory, Disk, DiskFile, OpenMode, Result, StorageError, account_keys::compute_checksum,
-    disk::parse_numbered_name, record,
+    disk::parse_numbered_name, error::fall_back_to_earlier_format, read_failure::ReadFailure,
+    record,
 };
 
 pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
@@ -40,9 +41,8 @@ struct TableOfContents {
 
 impl TableOfContents {
     fn read_record(file: &dyn DiskFile, offset: u64) -> Result<Self> {
-        record::read_value(file, offset).or_else(|error| {
-            let (height, chunk_offsets, metadata) =
-                record::read_value(file, offset).map_err(|_| error)?;
+        fall_back_to_earlier_format(record::read_value(file, offset), || {
+            let (height, chunk_offsets, metadata) = record::read_value(file, offset)?;
             Ok(Self { height, chunk_offsets, metadata, omitted_keys: Vec::new() })
         })
     }
@@ -51,7 +51,8 @@ impl TableOfContents {
 /// The snapshots of a data directory. It keeps the two highest.
 #[derive(Clone)]
 pub struct SnapshotStore {
-    pub(crate) directory: DataDirectory,
+    directory: DataDirectory,
+    read_failure: ReadFailure,
 }
 
 /// A snapshot that is being written. Without a commit it is removed by a later start or commit.
@@ -93,9 +94,19 @@ impl SnapshotStore {
     /// Opens the store and removes partial snapshots.
     pub fn open(directory: &DataDirectory) -> Result<Self> {
         directory.disk.create_directory(SNAPSHOT_DIRECTORY)?;
-        let store = Self { directory: directory.clone() };
+        let store = Self { directory: directory.clone(), read_failure: ReadFailure::default() };
         store.remove_partial_files_below(Height(u64::MAX))?;
         Ok(store)
+    }
+
+    /// Opens a store that changes no file, and so keeps corrupt and partial snapshots.
+    pub fn open_read_only(directory: &DataDirectory) -> Self {
+        Self { directory: directory.to_read_only(), read_failure: ReadFailure::default() }
+    }
+
+    /// The last read since the previous call that failed without showing a corrupt snapshot.
+    pub fn take_read_failure(&self) -> Option<StorageError> {
+        self.read_failure.take_error()
     }
 
     /// The heights of the stored snapshots, highest first.
@@ -115,7 +126,7 @@ impl SnapshotStore {
         Ok(SnapshotWriter { store: self.clone(), file, table, length: 0, synced_length: 0 })
     }
 
-    /// Opens the snapshot at `height`; `None` if it is absent or corrupt. A corrupt one is removed.
+    /// Opens the snapshot at `height`; `None` if it is absent or unreadable. A corrupt one is removed.
     pub fn open_snapshot(&self, height: Height) -> Option<Snapshot> {
         self.remove_if_corrupt(height, self.try_open_snapshot(height))
     }
@@ -149,6 +160,7 @@ impl SnapshotStore {
             && !error.is_not_found()
         {
             tracing::warn!(%error, %height, "a snapshot is unreadable");
+            self.read_failure.record_error(error);
             if error.is_data_loss()
                 && let Err(error) = self.remove_snapshot(height)
             {
@@ -234,8 +246,8 @@ impl Snapshot {
         self.table.chunk_offsets.len()
     }
 
-    /// The chunk at `index`; `None` if it is out of range, lacks its keys, or is corrupt, which removes
-    /// the snapshot.
+    /// The chunk at `index`; `None` if it is out of range, lacks its keys or is unreadable. A corrupt
+    /// one removes the snapshot.
     pub fn read_chunk(&self, index: usize) -> Option<Vec<u8>> {
         let result = (index < self.get_chunk_count()).then(|| self.try_read_chunk(index))?;
         self.store.remove_if_corrupt(self.table.height, result)

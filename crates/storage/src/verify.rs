@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
-use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, Watermarks};
+use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, ProtocolVersion, Watermarks};
 use ssz::Decode;
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
         lock_file::read_lock,
         pruned_headers,
     },
-    data_directory::read_format_version,
+    data_directory::{get_format_version, has_marker, read_format_version},
     disk::{list_data_files, open_if_present},
     double_buffer,
     epochs::EPOCHS_DIRECTORY,
@@ -94,15 +94,20 @@ pub(crate) fn verify_new_files(
     is_proof_valid: &dyn Fn(&CertifiedCheckpoint) -> bool,
     report_progress: &mut dyn FnMut(Height),
 ) -> Result<VerificationReport> {
-    let mut verifier =
-        Verifier { directory: directory.clone(), is_proof_valid, report: Default::default() };
+    let mut verifier = Verifier {
+        directory: directory.to_read_only(),
+        is_proof_valid,
+        report: Default::default(),
+    };
     verifier.report.finalized_root = directory.genesis_header.compute_root();
     verifier.report.data_loss = directory.get_data_loss();
     let disk = &*directory.disk;
     // A copy is verified before it gets its marker.
-    if let Ok(format_version) = read_format_version(disk, directory.chain_id) {
-        verifier.record_data_loss(check_manifest(disk, format_version))?;
-    }
+    let format_version = match has_marker(disk)? {
+        true => read_format_version(disk, directory.chain_id)?,
+        false => get_format_version(ProtocolVersion::LATEST),
+    };
+    verifier.record_data_loss(check_manifest(disk, format_version))?;
     if let Some(file) = open_if_present(disk, NODE_RECORD_NAME)?
         && let Some(record) = verifier.record_data_loss(NodeRecord::decode_file(&*file))?
     {
@@ -155,11 +160,11 @@ impl Verifier<'_> {
         self.add_defect(format!("{}: {defect}", self.directory.disk.resolve_path(path).display()));
     }
 
-    /// Records lost data as a defect, and keeps every other error.
+    /// Records lost or unreadable data as a defect, and keeps every other error.
     fn record_data_loss<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
         match result {
             Err(ref error @ StorageError::Io { ref path, ref cause, .. })
-                if error.is_data_loss() =>
+                if error.is_unreadable() =>
             {
                 self.add_defect(format!("{}: {cause}", path.display()));
                 Ok(None)
@@ -273,6 +278,7 @@ impl Verifier<'_> {
                 Err(error) if error.is_not_found() => {
                     return self.add_defect_at(&path, "the lock needs this missing block");
                 }
+                Err(error) if !error.is_data_loss() => return self.add_defect(error.to_string()),
                 // The check of all staged blocks reports it.
                 _ => return,
             }
@@ -332,7 +338,7 @@ impl Verifier<'_> {
     }
 
     fn verify_snapshots(&mut self) -> Result<()> {
-        let store = SnapshotStore { directory: self.directory.clone() };
+        let store = SnapshotStore::open_read_only(&self.directory);
         let (heights, first_height) = (store.list_heights()?, self.report.first_retained_height);
         if heights.first().copied().unwrap_or_default() + 1 < first_height {
             let defect = format!(

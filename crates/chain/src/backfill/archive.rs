@@ -84,7 +84,7 @@ impl<'a> PassState<'a> {
         result: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
         match result {
-            Err(error) if error.is_data_loss() => {
+            Err(error) if error.is_unreadable() => {
                 self.first_error.get_or_insert(error);
                 Ok(None)
             }

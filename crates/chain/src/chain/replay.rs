@@ -2,6 +2,7 @@
 //! reaches a height first advances the state, so the node needs no peer for a block that it stores.
 
 use slotfin_ledger::StateRootCheck;
+use slotfin_types::Height;
 
 use super::Chain;
 use crate::{
@@ -10,7 +11,13 @@ use crate::{
 };
 
 impl Chain {
-    /// Starts to read the next block, once for each height.
+    /// Ends a retry, after which the next block may be readable.
+    pub(super) fn resume_replay(&mut self) {
+        self.read_retries.complete_retry();
+        self.replay_height = Height(0);
+    }
+
+    /// Starts to read the next block, once for each height and retry.
     pub(super) fn start_due_replay(&mut self) {
         let height = self.importer.tree().get_base_header().height + 1;
         if height <= self.finality.get_tip_height()

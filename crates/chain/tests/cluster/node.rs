@@ -28,6 +28,10 @@ fn encode_accounts() -> Vec<u8> {
     (0..ACCOUNT_COUNT).flat_map(encode_record).collect()
 }
 
+pub fn create_genesis_state(spec: &ChainSpec, seed: Seed) -> FinalizedState {
+    FinalizedState::from_genesis(spec, &encode_accounts()[..], seed).unwrap()
+}
+
 pub fn create_spec(node_count: usize, max_block_payments: u32) -> Arc<ChainSpec> {
     let validators = (0..node_count as u32).map(|index| (NodeIndex(index), 1));
     let genesis = Genesis {
@@ -87,15 +91,24 @@ pub struct Node {
 
 impl Node {
     pub fn open_process(&mut self, spec: &Arc<ChainSpec>, node: NodeIndex, seed: Seed) {
+        self.try_open_process(spec, node, seed).unwrap();
+    }
+
+    pub fn try_open_process(
+        &mut self,
+        spec: &Arc<ChainSpec>,
+        node: NodeIndex,
+        seed: Seed,
+    ) -> Result<(), ChainError> {
         self.process = None;
         let (verified_count, skips_verification) =
             (self.verified_count.clone(), self.skips_verification);
         // `VALID_SIGNATURES` stands for the aggregate signature of all validators.
         let (validator_count, chain_id) = (spec.membership.validator_count(), spec.chain_id);
-        let directory = DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap();
+        let directory = DataDirectory::open(Arc::new(self.disk.clone()), spec)?;
         let sets = ValidatorSets::from(spec.clone());
         self.trusted_specs.iter().for_each(|spec| assert!(sets.append_spec(spec.clone())));
-        EpochStore::new(&directory).load_handovers(&sets).unwrap();
+        EpochStore::new(&directory).load_handovers(&sets)?;
         let setup = ChainSetup {
             sets,
             config: self.config.clone(),
@@ -121,11 +134,10 @@ impl Node {
                 })
             })),
         };
-        let load_state =
-            || Ok(FinalizedState::from_genesis(spec, &encode_accounts()[..], seed).unwrap());
-        self.process = Some(open_chain(setup, load_state).unwrap());
+        self.process = Some(open_chain(setup, || Ok(create_genesis_state(spec, seed)))?);
         self.boot_count += 1;
         self.events.clear();
+        Ok(())
     }
 
     pub fn get_view(&self) -> &ChainView {

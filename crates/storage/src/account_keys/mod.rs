@@ -270,14 +270,19 @@ impl DataDirectory {
         indexes: &[u32],
         keys: &mut [Option<AccountKey>],
     ) -> Result<()> {
+        let mut result = Ok(());
         if keys.contains(&None)
             && let Some(table) = KeyTable::open(&*self.disk, path)?
         {
             for (key, index) in keys.iter_mut().zip(indexes).filter(|pair| pair.0.is_none()) {
-                *key = table.read_key(*index)?;
+                // A bad sector costs only its own entries.
+                *key = table.read_key(*index).unwrap_or_else(|error| {
+                    result = Err(error);
+                    None
+                });
             }
         }
-        Ok(())
+        result
     }
 
     /// Like [`DataDirectory::find_keys`], with one read unless the first table is damaged.

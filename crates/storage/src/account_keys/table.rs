@@ -73,7 +73,7 @@ impl KeyTable {
         Ok((self.0.get_length()? / ENTRY_BYTES as u64).try_into().unwrap_or(u32::MAX))
     }
 
-    /// `None` if the table lacks one of the entries, or their sector is unreadable.
+    /// `None` if the table lacks one of the entries.
     fn read_bytes(&self, indexes: Range<u32>) -> Result<Option<Vec<u8>>> {
         match self.0.read_at(compute_offset(indexes.start), indexes.len() * ENTRY_BYTES) {
             Err(error) if error.is_data_loss() => Ok(None),
@@ -112,7 +112,12 @@ impl KeyTable {
         let indexes = first_index..first_index + (bytes.len() / ENTRY_BYTES) as u32;
         // The failed fsync of an earlier process leaves the last entries readable, but not dirty.
         let is_last_write = is_new && indexes.end >= self.count_entries()?;
-        if is_last_write || self.read_bytes(indexes)?.as_deref() != Some(bytes) {
+        let is_stored = || match self.read_bytes(indexes) {
+            // The write replaces a bad sector, and changes no intact entry.
+            Err(error) if error.is_unreadable() => Ok(false),
+            stored => stored.map(|stored| stored.as_deref() == Some(bytes)),
+        };
+        if is_last_write || !is_stored()? {
             self.0.write_at(compute_offset(first_index), bytes)?;
         } else if !is_new {
             return Ok(());
@@ -120,10 +125,10 @@ impl KeyTable {
         self.0.sync_data()
     }
 
-    /// Removes what follows both the last intact entry and the first `min_count`.
+    /// Removes what follows both the first `min_count` entries and the last one that may be intact.
     pub(crate) fn remove_torn_tail(&self, min_count: u32) -> Result<()> {
         let mut count = self.count_entries()?;
-        while count > min_count && self.read_key(count - 1)?.is_none() {
+        while count > min_count && matches!(self.read_key(count - 1), Ok(None)) {
             count -= 1;
         }
         if self.0.get_length()? > compute_offset(count) {

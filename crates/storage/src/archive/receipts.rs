@@ -29,7 +29,7 @@ impl Archive {
                             payment_index,
                         );
                     }
-                    Some(Err(error)) if error.is_data_loss() => {
+                    Some(Err(error)) if error.is_unreadable() => {
                         _ = first_error.get_or_insert(error)
                     }
                     Some(Err(error)) => return Err(error),

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     DiskFile, Result,
+    error::fall_back_to_earlier_format,
     legacy::{
         sorted_index::RunLayout,
         ssz_body::{self, SszBody},
@@ -71,19 +72,16 @@ impl BlockSummary {
 
     /// The length of the record tells the formats apart.
     pub(super) fn read_record(file: &dyn DiskFile) -> Result<Self> {
+        let result = record::read_value::<StoredSummary>(file, 0).map(
+            |(header, bits, chunk_bytes, change_bytes)| {
+                ((header, bits), Some(chunk_bytes), Some(change_bytes).filter(|count| *count > 0))
+            },
+        );
         let ((header, bits), chunk_bytes, change_bytes) =
-            match record::read_value::<StoredSummary>(file, 0) {
-                Ok((header, bits, chunk_bytes, change_bytes)) => (
-                    (header, bits),
-                    Some(chunk_bytes),
-                    Some(change_bytes).filter(|count| *count > 0),
-                ),
-                Err(error) => {
-                    let (summary, change_bytes) =
-                        ssz_body::read_summary(file).map_err(|_| error)?;
-                    (summary, None, change_bytes)
-                }
-            };
+            fall_back_to_earlier_format(result, || {
+                let (summary, change_bytes) = ssz_body::read_summary(file)?;
+                Ok((summary, None, change_bytes))
+            })?;
         Ok(Self { header, expiry_bits: ExpiryBits(bits), change_bytes, chunk_bytes })
     }
 

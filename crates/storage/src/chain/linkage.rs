@@ -19,7 +19,6 @@ use super::{
 use crate::{
     Disk, OpenMode, Result, StorageError,
     double_buffer::{DoubleBuffer, read_newest_value},
-    error::tolerate_data_loss,
 };
 
 /// The name of the double buffer that holds the [`GapParents`].
@@ -45,6 +44,9 @@ pub(super) fn load_gap_parents(disk: &dyn Disk, history: &mut History) -> Result
             // A lower root follows from a parent's header, also if that parent's file is lost.
             let is_linked = |(parent, _): &(Height, Hash)| (height..=gap.last).contains(parent);
             match BlockFile::open_finalized(disk, height, OpenMode::Read) {
+                Err(error) if !error.is_data_loss() && saved_parents.is_none() => {
+                    return Err(error);
+                }
                 Err(error) if !error.is_data_loss() => break,
                 Err(_) if parents.iter().any(is_linked) => break,
                 Err(_) => history.add_missing_range(MissingRange { first: height, ..gap }),
@@ -153,7 +155,7 @@ impl ChainReader {
             for height in block_file::list_file_heights(disk, first..=last)? {
                 if height == last {
                     let file = BlockFile::open_finalized(disk, height, OpenMode::Read);
-                    if tolerate_data_loss(file.and_then(|file| file.verify_body()))?.is_none() {
+                    if file.and_then(|file| file.verify_body()).is_err_and(|it| it.is_data_loss()) {
                         continue;
                     }
                 }
@@ -219,10 +221,15 @@ impl ChainReader {
             Ok(header) if header.compute_root() == root => return Ok(header),
             Ok(_) => true,
             Err(error) if error.is_data_loss() => false,
+            // Only a writer repairs the block.
+            Err(error) if error.is_unreadable() && !self.is_read_only => {
+                self.read_failure.record_error(&error);
+                false
+            }
             Err(error) => return Err(error),
         };
         if self.is_stored(height) {
-            tracing::warn!(%height, is_foreign, "a block file is lost or belongs to another chain");
+            tracing::warn!(%height, is_foreign, "a block file is unreadable or belongs to another chain");
             let range = MissingRange { first: height, last: height, last_root: root };
             self.update_history(|history| history.add_missing_range(range));
         }

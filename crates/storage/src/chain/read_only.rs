@@ -22,23 +22,24 @@ impl ChainReader {
     /// Like [`ChainReader::open_read_only`], without the lock. The node may later prune blocks.
     pub(crate) fn open_unlocked(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         read_format_version(&*disk, spec.chain_id)?;
-        Self::from_commit_record(DataDirectory::from_lock(disk, spec, Box::new(())))
+        Self::from_commit_record(&DataDirectory::from_lock(disk, spec, Box::new(())))
     }
 
     /// The finalized chain of `directory`, without any recovery or other write. Fails if its newest
     /// commit record is lost.
     pub fn open_read_only(directory: &DataDirectory) -> Result<Self> {
-        let reader = Self::from_commit_record(directory.clone())?;
+        let reader = Self::from_commit_record(directory)?;
         check_commit_record(&*directory.disk, Some(&reader.get_view().history))?;
         Ok(reader)
     }
 
-    fn from_commit_record(mut directory: DataDirectory) -> Result<Self> {
+    fn from_commit_record(directory: &DataDirectory) -> Result<Self> {
+        let mut directory = directory.to_read_only();
         let disk = directory.disk.clone();
         let history = read_newest_value(&*disk, TIP_NAME)?
             .unwrap_or_else(|| History::new(directory.genesis_header));
         if let Some(table) = KeyTable::open(&*disk, TABLE_PATHS[0])?
-            && tolerate_data_loss(table.verify_entries(Some(table.count_entries()?)))?.is_some()
+            && table.verify_entries(Some(table.count_entries()?)).is_ok()
         {
             directory = directory.with_loaded_keys(&table)?;
         }
@@ -59,8 +60,12 @@ impl ChainReader {
         let disk = &*self.directory.disk;
         match BlockFile::open_finalized(disk, height, mode) {
             Err(error) if error.is_not_found() && self.is_read_only => {
-                BlockFile::open(disk, &format_staged_path(&get_root()?), mode)
-                    .or_else(|_| BlockFile::open_finalized(disk, height, mode))
+                match BlockFile::open(disk, &format_staged_path(&get_root()?), mode) {
+                    Err(error) if error.is_data_loss() => {
+                        BlockFile::open_finalized(disk, height, mode)
+                    }
+                    result => result,
+                }
             }
             result => result,
         }

@@ -132,17 +132,19 @@ pub(crate) fn rebuild_commit_record(disk: &dyn Disk) -> Result<()> {
         return Ok(());
     }
     let heights = (1..=find_highest_file(disk)?.unwrap_or_default().0).rev().map(Height);
-    let mut files =
-        heights.filter_map(|height| BlockFile::open_finalized(disk, height, OpenMode::Read).ok());
-    let Some(mut history) = files.find_map(|file| {
-        let (tip, proof) = (file.summary.header, file.read_proof().ok()??);
-        (proof.checkpoint.root == tip.compute_root())
-            .then(|| History { finality: Some(proof), ..History::new(tip) })
-    }) else {
-        return Ok(());
+    let mut files = heights
+        .map(|height| BlockFile::open_finalized(disk, height, OpenMode::Read))
+        .filter(|file| !file.as_ref().is_err_and(StorageError::is_data_loss));
+    let mut history = loop {
+        let Some(file) = files.next().transpose()? else { return Ok(()) };
+        let (tip, proof) = (file.summary.header, tolerate_data_loss(file.read_proof())?.flatten());
+        if proof.as_ref().is_some_and(|proof| proof.checkpoint.root == tip.compute_root()) {
+            break History { finality: proof, ..History::new(tip) };
+        }
     };
     let mut child = history.tip;
-    for header in files.map(|file| file.summary.header).chain([BlockHeader::default()]) {
+    for header in files.map(|file| Ok(file?.summary.header)).chain([Ok(BlockHeader::default())]) {
+        let header = header?;
         let (first, last) = (header.height + 1, child.height - 1);
         if first <= last {
             history.add_missing_range(MissingRange { first, last, last_root: child.parent_root });

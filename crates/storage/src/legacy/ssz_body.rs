@@ -6,15 +6,15 @@ use std::ops::Range;
 use slotfin_types::{Block, BlockHeader, Outcome, Payment};
 use ssz::Encode;
 
-use crate::{DiskFile, Result, record};
+use crate::{DiskFile, Result, error::fall_back_to_earlier_format, record};
 
 /// The header and the expiry bits.
 type Summary = (BlockHeader, [u8; 32]);
 
 /// The summary, with the size of the change of a terminal block.
 pub(crate) fn read_summary(file: &dyn DiskFile) -> Result<(Summary, Option<u32>)> {
-    record::read_value(file, 0).map(|summary| (summary, None)).or_else(|error| {
-        let (summary, change_bytes) = record::read_value(file, 0).map_err(|_| error)?;
+    fall_back_to_earlier_format(record::read_value(file, 0).map(|summary| (summary, None)), || {
+        let (summary, change_bytes) = record::read_value(file, 0)?;
         Ok((summary, Some(change_bytes)))
     })
 }
