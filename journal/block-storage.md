@@ -75,7 +75,7 @@ EPYC virtual machine with ext4 that was busy with other work, so the figures are
 
 ## Rules of reads and repairs
 
-A directory without `node-record` that holds a chain gets a record without the `data_loss` flag. After three panics of its
+A directory of format 1 without `node-record` gets a record without the `data_loss` flag. After three panics of its
 database, the account index stays closed until the next start.
 
 A block is served only if parent links lead to it from a root in the commit record or in

@@ -130,7 +130,7 @@ impl LocalNode {
             )?;
         }
         let node = find_index(&sets, &keys, directory)?;
-        directory.bind_to_identities(identities.clone(), node != NodeIndex::OBSERVER)?;
+        directory.bind_to_identities(identities.clone(), &sets)?;
         let has_validator_keys = secrets.check_validators(&latest, NodeIndex::OBSERVER).is_err();
         if node == NodeIndex::OBSERVER && has_validator_keys {
             let own_address = config.network.listen.to_string();
@@ -173,6 +173,8 @@ impl LocalNode {
     /// Applies a new pending change or epoch. If the node's index differs now, the program starts
     /// over, and reads the index from the saved change or handover.
     pub fn apply_membership(&self) -> anyhow::Result<()> {
+        // A reload may have added the next keys, and the next start may have only those.
+        self.directory.bind_to_identities(list_identities(&self.keys), &self.sets)?;
         let node = find_index(&self.sets, &self.keys, &self.directory)?;
         if node == self.node {
             return self.bind_directory();

@@ -11,7 +11,7 @@ use std::sync::{
 use parking_lot::Mutex;
 use slotfin_types::{
     BlockHeader, ChainSpec, DataLoss, Hash, Height, NodeIdentity, NodeIndex, ProtocolVersion, Slot,
-    Watermarks,
+    ValidatorSets, Watermarks,
 };
 
 use crate::{
@@ -23,9 +23,10 @@ use crate::{
         TIP_NAME, history::History, lock_file::read_lock, recovery::rebuild_commit_record,
         unverified_blocks::require_verification,
     },
+    disk::open_if_present,
     double_buffer::read_newest_value,
     manifest::MANIFEST_NAME,
-    node_record::NodeRecord,
+    node_record::{NODE_RECORD_NAME, NodeRecord},
     reserved_space::RESERVE_NAME,
     watermarks::{StoredWatermarks, WATERMARKS_NAME},
 };
@@ -51,8 +52,6 @@ pub struct DataDirectory {
     record: Arc<Mutex<NodeRecord>>,
     /// Until it is set, changes of `record` stay in memory.
     is_initialized: Arc<AtomicBool>,
-    /// Whether [`DataDirectory::bind_to_identities`] has judged the keys of this process.
-    has_recorded_key: Arc<AtomicBool>,
     /// The round of the lock that this process has last fsynced, for [`WatermarkFile`].
     pub(crate) saved_lock_round: Arc<AtomicU64>,
     _lock: Arc<DiskLock>,
@@ -122,6 +121,12 @@ pub(crate) fn remove_lower_markers(disk: &dyn Disk) -> Result<()> {
 /// Whether `disk` has the marker of a data directory or a backup, of any chain and version.
 pub fn has_marker(disk: &dyn Disk) -> Result<bool> {
     Ok(disk.list_directory("")?.iter().any(|name| parse_marker_name(name).is_some()))
+}
+
+/// Whether `disk` has format 1, whose first release wrote no node record.
+pub(crate) fn has_first_format(disk: &dyn Disk) -> Result<bool> {
+    let names = disk.list_directory("")?;
+    Ok(names.iter().filter_map(|name| parse_marker_name(name)).map(|marker| marker.0).max() == Some(1))
 }
 
 /// The lowest version among the markers. Like [`list_markers`], but also fails without a marker.
@@ -214,6 +219,10 @@ impl DataDirectory {
             let name = format_marker_name(get_format_version(self.genesis_version), self.chain_id);
             disk.open_file(&name, OpenMode::Create)?;
         }
+        // Above format 1, an absent record is a loss.
+        if self.get_data_loss().is_none() && open_if_present(disk, NODE_RECORD_NAME)?.is_none() {
+            NodeRecord::default().write_file(disk)?;
+        }
         raise_format(disk, self.chain_id, self.genesis_version)?;
         if self.get_data_loss().is_some() {
             require_verification(disk)?;
@@ -249,7 +258,6 @@ impl DataDirectory {
             account_keys: Arc::default(),
             record: Arc::default(),
             is_initialized: Arc::default(),
-            has_recorded_key: Arc::default(),
             saved_lock_round: Arc::default(),
         }
     }
@@ -278,35 +286,58 @@ impl DataDirectory {
         Ok(recorded.is_some())
     }
 
-    /// Like [`DataDirectory::check_node`], and durably records `node` as the owner. Taking
-    /// over from an observer sets the `data_loss` flag, unless the identities were checked.
+    /// Like [`DataDirectory::check_node`], and durably records `node` as the owner. A process with
+    /// keys first calls [`DataDirectory::bind_to_identities`].
     pub fn bind_to_node(&self, node: Option<NodeIndex>) -> Result<()> {
         self.check_node(node)?;
-        let is_other_node = node.is_some() && !self.has_recorded_key.load(Ordering::SeqCst);
-        self.update_record(|record| {
-            if record.owner.replace(node.unwrap_or(OBSERVER)) == Some(OBSERVER) && is_other_node {
-                record.data_loss.get_or_insert(DataLoss::Replaced);
-            }
-        })
+        self.update_record(|record| record.owner = Some(node.unwrap_or(OBSERVER)))
     }
 
-    /// Records the `identities` of a starting process, which `has_index` unless it is an observer. No
-    /// index identifies an observer or a joining node, so other keys on its directory set the
-    /// `data_loss` flag.
-    pub fn bind_to_identities(&self, identities: Vec<NodeIdentity>, has_index: bool) -> Result<()> {
-        self.has_recorded_key.store(true, Ordering::SeqCst);
+    /// Durably records that a process without keys uses the directory, so that it is intact for no
+    /// keys. Fails if it belongs to a member.
+    pub fn bind_to_follower(&self) -> Result<()> {
+        self.check_node(None)?;
+        self.update_record(|record| (record.owner, record.identities) = (Some(OBSERVER), vec![]))
+    }
+
+    /// Records the `identities` that this process holds. It sets the `data_loss` flag unless the
+    /// directory proves that one of them wrote it last.
+    pub fn bind_to_identities(
+        &self,
+        identities: Vec<NodeIdentity>,
+        sets: &ValidatorSets,
+    ) -> Result<()> {
+        let record = self.record.lock().clone();
+        let is_own = identities.iter().any(|identity| record.identities.contains(identity))
+            || self.has_last_vote_of(&identities, &record, sets)?;
         self.update_record(|record| {
-            let is_other_node = if record.identities.is_empty() {
-                has_index && record.owner == Some(OBSERVER)
-            } else {
-                record.owner.is_none_or(|owner| owner == OBSERVER)
-                    && !identities.iter().any(|identity| record.identities.contains(identity))
-            };
-            if is_other_node {
+            if !is_own {
                 record.data_loss.get_or_insert(DataLoss::Replaced);
             }
             record.identities = identities;
         })
+    }
+
+    /// Whether one of `identities` was the owner in the epoch of the last vote, and no other node has
+    /// used the directory since. That is the proof in a `record` of an earlier release, which has
+    /// no identities, or lacks the next keys that a reload added.
+    fn has_last_vote_of(
+        &self,
+        identities: &[NodeIdentity],
+        record: &NodeRecord,
+        sets: &ValidatorSets,
+    ) -> Result<bool> {
+        let StoredWatermarks(watermarks) =
+            read_newest_value(&*self.disk, WATERMARKS_NAME)?.unwrap_or_default();
+        let Some(voter) = (sets.get_for_round(watermarks.target_round))
+            .and_then(|spec| identities.iter().find_map(|identity| spec.set.find_node(identity)))
+        else {
+            return Ok(false);
+        };
+        let indexes = sets.map_identities();
+        let is_voter = |identity| indexes.get(identity) == Some(&voter);
+        Ok(record.owner.is_none_or(|owner| owner == voter)
+            && (record.identities.is_empty() || record.identities.iter().any(is_voter)))
     }
 
     /// Fails if the watermarks forbid every vote from the stored lock (R5).

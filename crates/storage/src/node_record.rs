@@ -7,6 +7,7 @@ use ssz_derive::{Decode, Encode};
 use crate::{
     Disk, DiskFile, FileId, OpenMode, Result,
     chain::{LOCK_NAME, TIP_NAME},
+    data_directory::has_first_format,
     disk::{open_if_present, open_or_create, replace_file},
     double_buffer::{list_copy_paths, read_newest_value},
     error::{fall_back_to_earlier_format, tolerate_data_loss},
@@ -27,7 +28,8 @@ pub(crate) struct NodeRecord {
     pub data_loss: Option<DataLoss>,
     /// The ids of the tracked files; empty in a copy, until its first use.
     file_ids: Vec<FileId>,
-    /// The identities of the last process that ran on the directory; none before format version 3.
+    /// The identities of the last process that ran on the directory; none for a follower, and before
+    /// format version 3.
     #[ssz(skip_serializing, skip_deserializing)]
     pub identities: Vec<NodeIdentity>,
     /// Whether each tracked buffer has held a value or a placeholder; false before format version 3.
@@ -181,7 +183,7 @@ fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Opti
     if let Some(record) = stored {
         is_corrupt |= !record.list_emptied_paths(disk)?.is_empty();
     }
-    // A directory with a chain but no record is from a release that kept none.
     let is_empty = stored.is_none() && !has_tip && !has_value(disk, LOCK_NAME)?;
+    is_corrupt |= stored.is_none() && !is_empty && !has_first_format(disk)?;
     Ok(is_corrupt.then_some(DataLoss::Corrupt).or(is_empty.then_some(DataLoss::Empty)))
 }

@@ -136,6 +136,18 @@ pub fn load_secrets(config: &NodeConfig) -> anyhow::Result<&'static [NodeSecrets
     }
 }
 
+/// Records the configured keys and `node` in `directory`, as the start of a node does.
+pub fn bind_directory(
+    directory: &DataDirectory,
+    config: &NodeConfig,
+    sets: &ValidatorSets,
+    node: Option<NodeIndex>,
+) -> anyhow::Result<()> {
+    let identities = load_secrets(config)?.iter().map(NodeSecrets::get_identity).collect();
+    directory.bind_to_identities(identities, sets)?;
+    Ok(directory.bind_to_node(node)?)
+}
+
 /// The index that any of `sets` gives to the current or the next keys; `None` for an observer.
 pub fn find_node_index(
     config: &NodeConfig,

@@ -90,7 +90,7 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     // No earlier process of this directory answers any longer.
     let start_time = Instant::now();
     let sets = load_sets(&spec, Some(&config.checkpoint_file), &locked)?;
-    locked.bind_to_node(None)?;
+    locked.bind_to_follower()?;
     locked.check_layout()?;
     let (version, epoch) = (crate::PROGRAM_VERSION, sets.get_latest().epoch);
     tracing::info!(version, chain_id = %spec.chain_id, %epoch, "starting a follower");

@@ -1,9 +1,11 @@
 //! What sets and clears the `data_loss` flag, and the owner of a directory.
 
+use std::sync::Arc;
+
 use slotfin_storage::*;
 use slotfin_types::*;
 
-use crate::fixtures::*;
+use crate::{fixtures::*, handovers::*};
 
 /// A disk without the flag that has finalized 3 blocks and locked a fourth.
 fn create_intact_disk() -> MemoryDisk {
@@ -34,7 +36,7 @@ fn a_detected_loss_sets_the_flag_until_the_finalized_block_is_accepted() {
     type Damage = fn(&MemoryDisk);
     let cases: [(Damage, _); 11] = [
         (|disk| overwrite_files(disk, "tip.1", b"torn"), None),
-        (|disk| disk.remove_file("node-record").unwrap(), None),
+        (|disk| disk.remove_file("node-record").unwrap(), Some(DataLoss::Corrupt)),
         (|disk| disk.renew_file_ids(), Some(DataLoss::Replaced)),
         (|disk| disk.remove_file("watermarks.1").unwrap(), Some(DataLoss::Replaced)),
         (|disk| overwrite_files(disk, "watermarks.", b"corrupt"), Some(DataLoss::Corrupt)),
@@ -84,22 +86,122 @@ fn a_directory_keeps_its_node_unless_an_observer_joins_after_genesis() {
     }
 }
 
+/// The identity of node 0 in genesis, the one that a rotation gives it, and that of a joining node.
+const IDENTITIES: [NodeIdentity; 3] =
+    [NodeIdentity([0; 32]), NodeIdentity([1; 32]), NodeIdentity([2; 32])];
+
+/// The sets of genesis and, if `is_rotated`, of an epoch in which node 0 has its second identity.
+fn make_sets(is_rotated: bool) -> ValidatorSets {
+    let spec = Arc::new(make_spec());
+    let sets = ValidatorSets::from(spec.clone());
+    if is_rotated {
+        let validator = ValidatorEntry {
+            public_key: BlsPublicKey(std::array::from_fn(|_| 1)),
+            proof_of_possession: BlsSignature::default(),
+            stake: 1,
+        };
+        let update = NodeUpdate {
+            node: NodeIndex(0),
+            name: Name("node-0".into()),
+            identity: IDENTITIES[1],
+            operator_key: OperatorKey([1; 32]),
+            validators: vec![validator],
+        };
+        let signed = sign_change(&spec, Change { nodes: vec![update], ..Change::default() });
+        let block = make_child(&mut make_random(1), &spec.genesis_header, 1, 0);
+        sets.append_spec(end_epoch(&spec, &append_change(&block, signed)));
+    }
+    sets
+}
+
+/// Binds `disk` as a process with `identities` does, which then becomes ready. Returns the flag that
+/// it had until then.
+fn run_process(
+    disk: &MemoryDisk,
+    identities: &[NodeIdentity],
+    sets: &ValidatorSets,
+) -> Option<DataLoss> {
+    let directory = open_directory(disk).unwrap();
+    directory.bind_to_identities(identities.to_vec(), sets).unwrap();
+    let flag = directory.get_data_loss();
+    directory.set_data_loss(None).unwrap();
+    flag
+}
+
 #[test]
-fn a_node_that_adopts_the_directory_of_an_observer_has_lost_data() {
-    let disk = create_intact_disk();
-    open_directory(&disk).unwrap().bind_to_node(None).unwrap();
-    open_directory(&disk).unwrap().bind_to_node(Some(NodeIndex(1))).unwrap();
-    assert_eq!(read_flag(&disk), Some(DataLoss::Replaced));
+fn the_directory_of_a_follower_is_intact_for_no_keys() {
+    for identity in IDENTITIES {
+        let (disk, sets) = (create_intact_disk(), make_sets(false));
+        // The second follower runs on a directory that these keys have used.
+        for _ in 0..2 {
+            open_directory(&disk).unwrap().bind_to_follower().unwrap();
+            assert_eq!(run_process(&disk, &[identity], &sets), Some(DataLoss::Replaced));
+            assert_eq!(run_process(&disk, &[identity], &sets), None);
+        }
+    }
+}
+
+#[test]
+fn the_directory_of_a_member_is_intact_only_for_the_keys_that_wrote_it_last() {
+    let [old, new, other] = IDENTITIES;
+    // The earlier process's identities, the epoch of its last vote, the next identity, and the result.
+    let cases: [(&[NodeIdentity], _, _, _); 9] = [
+        (&[old], 0, old, true),
+        (&[old, new], 0, new, true),
+        // The new keys may have run on another directory since.
+        (&[old], 0, new, false),
+        (&[old], 0, other, false),
+        (&[other], 0, old, false),
+        // Release 0.2.0 did not record the next keys of a reload.
+        (&[old], 1, new, true),
+        // Data formats 1 and 2 have no identities.
+        (&[], 0, old, true),
+        (&[], 0, new, false),
+        (&[], 0, other, false),
+    ];
+    for (index, (identities, epoch, identity, is_intact)) in cases.into_iter().enumerate() {
+        for is_rotated in [epoch > 0, true] {
+            let (disk, sets) = (create_intact_disk(), make_sets(is_rotated));
+            open_directory(&disk).unwrap().bind_to_node(Some(NodeIndex(0))).unwrap();
+            run_process(&disk, identities, &sets);
+            let target_round = Epoch(epoch).get_vote_round(Slot(9));
+            let watermarks = Watermarks { target_round, ..Watermarks::default() };
+            WatermarkFile::open(&open_directory(&disk).unwrap()).unwrap().save(watermarks).unwrap();
+            let expected = (!is_intact).then_some(DataLoss::Replaced);
+            assert_eq!(run_process(&disk, &[identity], &sets), expected, "case {index}");
+        }
+    }
 }
 
 #[test]
 fn a_running_observer_that_becomes_a_node_has_lost_no_data() {
-    let disk = create_intact_disk();
+    let (disk, sets) = (create_intact_disk(), make_sets(false));
     open_directory(&disk).unwrap().bind_to_node(None).unwrap();
+    run_process(&disk, &IDENTITIES[2..], &sets);
     let directory = open_directory(&disk).unwrap();
-    directory.bind_to_identities(vec![NodeIdentity([1; 32])], false).unwrap();
+    directory.bind_to_identities(IDENTITIES[2..].to_vec(), &sets).unwrap();
     directory.bind_to_node(Some(NodeIndex(1))).unwrap();
     assert_eq!(directory.get_data_loss(), None);
+}
+
+#[test]
+fn no_interruption_of_its_upgrade_flags_a_directory_of_the_release_without_a_record() {
+    let old_disk = create_intact_disk();
+    let [old_marker, marker] =
+        [1, 4].map(|version| format!("format-{version}-chain-{}", make_spec().chain_id));
+    old_disk.rename_file(&marker, &old_marker).unwrap();
+    old_disk.remove_file("node-record").unwrap();
+    old_disk.sync_directory("").unwrap();
+    for operation_count in 0.. {
+        let disk = old_disk.copy_deep();
+        disk.fail_after(operation_count);
+        let is_complete = open_directory(&disk).is_ok();
+        disk.lose_power(operation_count);
+        assert_eq!(run_process(&disk, &IDENTITIES[..1], &make_sets(false)), None);
+        if is_complete {
+            break;
+        }
+    }
 }
 
 #[test]

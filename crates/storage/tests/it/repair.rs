@@ -341,7 +341,8 @@ fn each_start_on_a_full_disk_can_change_the_node_record() {
     for identity_count in 1..=2 {
         disk.set_capacity(disk.get_used_bytes());
         let directory = open_directory(&disk).unwrap();
-        directory.bind_to_identities(vec![NodeIdentity::default(); identity_count], true).unwrap();
+        let identities = vec![NodeIdentity::default(); identity_count];
+        directory.bind_to_identities(identities, &Arc::new(make_spec()).into()).unwrap();
         assert!(directory.reserve_space().is_err(), "the longer record needs no space");
     }
 }
