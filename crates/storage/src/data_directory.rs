@@ -126,7 +126,8 @@ pub fn has_marker(disk: &dyn Disk) -> Result<bool> {
 /// Whether `disk` has format 1, whose first release wrote no node record.
 pub(crate) fn has_first_format(disk: &dyn Disk) -> Result<bool> {
     let names = disk.list_directory("")?;
-    Ok(names.iter().filter_map(|name| parse_marker_name(name)).map(|marker| marker.0).max() == Some(1))
+    Ok(names.iter().filter_map(|name| parse_marker_name(name)).map(|marker| marker.0).max()
+        == Some(1))
 }
 
 /// The lowest version among the markers. Like [`list_markers`], but also fails without a marker.

@@ -84,6 +84,12 @@ pub(crate) fn list_heights(disk: &dyn Disk) -> Result<Vec<Height>> {
     list_heights_with_suffix(disk, ".snapshot")
 }
 
+/// The height of the snapshot at `path`; `None` for another file.
+pub(crate) fn parse_height(path: &str) -> Option<Height> {
+    let name = path.strip_prefix(SNAPSHOT_DIRECTORY)?.strip_prefix('/')?;
+    parse_numbered_name(name, ".snapshot").map(Height)
+}
+
 fn list_heights_with_suffix(disk: &dyn Disk, suffix: &str) -> Result<Vec<Height>> {
     let names = disk.list_directory(SNAPSHOT_DIRECTORY)?;
     let numbers = names.iter().rev().filter_map(|name| parse_numbered_name(name, suffix));

@@ -58,6 +58,9 @@ pub struct VerificationReport {
     pub proof_count: u64,
     /// The heights of the intact snapshots.
     pub snapshot_heights: Vec<Height>,
+    /// An absent block without which the state cannot be rebuilt, because no snapshot replaces it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replay_gap_height: Option<Height>,
     /// The number of readable payments in the intake log.
     pub intake_payment_count: u64,
     /// The signing watermarks.
@@ -136,6 +139,7 @@ pub(crate) fn verify_new_files(
     verifier.verify_history(&history, verified_ranges, report_progress)?;
     verifier.verify_staged_blocks()?;
     verifier.verify_snapshots()?;
+    verifier.report.replay_gap_height = history.find_replay_gap(&verifier.report.snapshot_heights);
     verifier.verify_intake_log()?;
     verifier.verify_epoch_files()?;
     verifier.verify_headers()?;

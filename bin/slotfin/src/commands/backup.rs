@@ -7,13 +7,15 @@ use std::{
 };
 
 use slotfin_node::NodeConfig;
-use slotfin_storage::{DataDirectory, RealDisk, copy_directory, has_marker, update_backup};
+use slotfin_storage::{
+    DataDirectory, RealDisk, copy_directory, create_backup, has_marker, update_backup,
+};
 use slotfin_types::ChainSpec;
 
 use super::{
     data_options::{DataOptions, find_directory_owner, find_node_index, load_sets},
     output::Output,
-    verify_data::{create_progress_printer, create_proof_verifier},
+    verify_data::{create_progress_printer, create_proof_verifier, warn_of_replay_gap},
 };
 
 /// The arguments of `slotfin backup`.
@@ -69,7 +71,10 @@ fn copy_and_report(
     }
     let destination_disk = Arc::new(RealDisk::new(destination));
     let is_update = destination != config.data_dir && has_marker(&*destination_disk)?;
-    let write_copy = if is_update { update_backup } else { copy_directory };
+    // A restored node fetches a state that its copy lacks from its peers.
+    let write_first_copy =
+        if destination == config.data_dir { copy_directory } else { create_backup };
+    let write_copy = if is_update { update_backup } else { write_first_copy };
     let report = write_copy(
         &RealDisk::new(source),
         destination_disk,
@@ -88,6 +93,7 @@ fn copy_and_report(
             "warning: the copy lacks blocks {first} to {last}, which its node had not yet fetched{pruned_cause}"
         );
     }
+    warn_of_replay_gap(&report);
     let kept_blocks = match report.kept_block_count {
         0 => String::new(),
         count => format!(", beside {count} blocks of the earlier backup"),

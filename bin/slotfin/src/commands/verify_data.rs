@@ -39,6 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         &is_proof_valid,
         &mut create_progress_printer("verified down"),
     )?;
+    warn_of_replay_gap(&report);
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
     } else {
@@ -80,6 +81,16 @@ pub fn create_progress_printer(verb: &str) -> impl FnMut(Height) {
             printed_at = Instant::now();
             eprintln!("{verb} to height {height}");
         }
+    }
+}
+
+/// Prints a warning if no chain can restart from the directory of `report`.
+pub fn warn_of_replay_gap(report: &VerificationReport) {
+    if let Some(height) = report.replay_gap_height {
+        eprintln!(
+            "warning: data_dir lacks block {height} and has no snapshot from that height on, so only \
+             peers have the state, and accept-checkpoint refuses it"
+        );
     }
 }
 

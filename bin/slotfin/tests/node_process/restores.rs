@@ -214,8 +214,15 @@ fn a_backup_names_the_blocks_that_its_node_lacks() {
     // The start finds the loss, and the next finalization records it.
     let spec = slotfin_types::ChainSpec::new(network.genesis.clone()).unwrap();
     let disk = std::sync::Arc::new(RealDisk::new(network.get_path("data-0")));
-    let (mut store, stored) = ChainStore::open(&DataDirectory::open(disk, &spec).unwrap()).unwrap();
+    let directory = DataDirectory::open(disk, &spec).unwrap();
+    let (mut store, stored) = ChainStore::open(&directory).unwrap();
     store.finalize(&stored.finality.unwrap(), &[]).unwrap();
+    let cause = "lacks block 1 and has no snapshot";
+    assert_command(&network, 0, "backup copy", 1, cause);
+    assert_command(&network, 0, "restore data-0 --data-dir restored", 0, cause);
+    assert_command(&network, 0, "verify-data --data-dir restored", 0, cause);
+    let snapshots = slotfin_storage::SnapshotStore::open(&directory).unwrap();
+    snapshots.create_snapshot(stored.finalized_header.height).unwrap().commit(&[]).unwrap();
     assert_command(&network, 0, "backup copy", 0, "the copy lacks blocks 1 to 1");
 }
 

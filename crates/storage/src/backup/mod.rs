@@ -38,7 +38,7 @@ use crate::{
     manifest::{check_manifest, read_key_count, write_manifest},
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES, is_buffer_corrupt},
     record,
-    snapshot::SNAPSHOT_DIRECTORY,
+    snapshot::{self, SNAPSHOT_DIRECTORY},
     verify_directory,
     watermarks::WATERMARKS_NAME,
 };
@@ -226,7 +226,7 @@ fn copy_finalized_blocks(
     report_progress: CopyProgress,
 ) -> Result<()> {
     let mut root = history.tip.compute_root();
-    let snapshot_height = crate::snapshot::list_heights(destination)?.first().copied();
+    let snapshot_height = snapshot::list_heights(destination)?.first().copied();
     let ranges = subtract_ranges(history.list_stored_ranges(), &earlier.kept_ranges);
     for height in ranges.into_iter().flatten().rev().map(Height) {
         report_progress(height);
@@ -419,6 +419,35 @@ fn create_marker(source: &dyn Disk, destination: &dyn Disk, spec: &ChainSpec) ->
     destination.sync_directory("")
 }
 
+/// Fails if a backup of `source` has `gap_height`, a block without which no chain can restart from it.
+fn check_replay_gap(source: &dyn Disk, gap_height: Option<Height>) -> Result<()> {
+    let Some(height) = gap_height else { return Ok(()) };
+    let reason = format!(
+        "it lacks block {height} and has no snapshot from that height on, so no state could be \
+         rebuilt from a backup; repeat the command once the running node has fetched that block or \
+         written a snapshot. An earlier backup is unchanged"
+    );
+    Err(StorageError::Refused { path: source.resolve_path(""), reason })
+}
+
+/// Like [`copy_directory`], but writes nothing unless the state can be rebuilt from the copy.
+pub fn create_backup(
+    source: &dyn Disk,
+    destination: Arc<dyn Disk>,
+    spec: &ChainSpec,
+    node: Option<NodeIndex>,
+    is_proof_valid: ProofCheck,
+    report_progress: CopyProgress,
+) -> Result<VerificationReport> {
+    let (owner, capture) = capture_source(source, spec, node)?;
+    let snapshot_heights =
+        Vec::from_iter(capture.files.keys().filter_map(|path| snapshot::parse_height(path)));
+    // Pruning during the copy stays below the newest of these snapshots.
+    let gap_height = capture.history.as_ref().and_then(|it| it.find_replay_gap(&snapshot_heights));
+    check_replay_gap(source, gap_height)?;
+    write_copy(source, destination, spec, (owner, capture), is_proof_valid, report_progress)
+}
+
 /// Copies the data directory `source` of `node` (`None` for an observer) to the empty or absent
 /// `destination`, and verifies the copy as [`verify_directory`] does. `source` may be in use.
 ///
@@ -432,7 +461,18 @@ pub fn copy_directory(
     is_proof_valid: ProofCheck,
     report_progress: CopyProgress,
 ) -> Result<VerificationReport> {
-    let (owner, capture) = capture_source(source, spec, node)?;
+    let captured = capture_source(source, spec, node)?;
+    write_copy(source, destination, spec, captured, is_proof_valid, report_progress)
+}
+
+fn write_copy(
+    source: &dyn Disk,
+    destination: Arc<dyn Disk>,
+    spec: &ChainSpec,
+    (owner, capture): (NodeIndex, Capture),
+    is_proof_valid: ProofCheck,
+    report_progress: CopyProgress,
+) -> Result<VerificationReport> {
     destination.create_directory("")?;
     let copy = DataDirectory::acquire_lock(destination.clone(), spec)?;
     if let Some(name) = destination.list_directory("")?.iter().find(|name| *name != "lost+found") {

@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use slotfin_types::{ChainSpec, Height, NodeIndex};
 
 use super::{
-    Capture, CopyProgress, ProofCheck, capture_source, complete_report, copy_block, copy_contents,
-    create_marker,
+    Capture, CopyProgress, ProofCheck, capture_source, check_replay_gap, complete_report,
+    copy_block, copy_contents, create_marker,
     update_disk::{UpdateDisk, apply_update, discard_update},
 };
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
     double_buffer::read_newest_value,
     manifest::ensure_manifest,
     node_record::NodeRecord,
-    snapshot::{self, SNAPSHOT_DIRECTORY},
+    snapshot::SNAPSHOT_DIRECTORY,
     verify::verify_new_files,
 };
 
@@ -150,17 +150,7 @@ fn find_divergence(source: &dyn Disk, history: &History, earlier: &History) -> O
     })
 }
 
-/// The highest block that `backup` lacks, unless one of its snapshots makes that block unnecessary.
-fn find_replay_gap(backup: &dyn Disk) -> Result<Option<Height>> {
-    let Some(history) = read_newest_value::<History>(backup, TIP_NAME)? else { return Ok(None) };
-    let last_missing = history.missing_ranges.last().map(|range| range.last);
-    let gap_height = last_missing.unwrap_or(history.first_retained_height - 1);
-    let mut state_heights = snapshot::list_heights(backup)?.into_iter().chain([Height(0)]);
-    let has_state = state_heights.any(|height| (gap_height..=history.tip.height).contains(&height));
-    Ok((!has_state).then_some(gap_height))
-}
-
-/// Like [`copy_directory`](super::copy_directory), but `backup` holds an earlier backup of the same
+/// Like [`create_backup`](super::create_backup), but `backup` holds an earlier backup of the same
 /// chain and node. It stays restorable at every point, and unchanged if it is refused.
 pub fn update_backup(
     source: &dyn Disk,
@@ -194,7 +184,6 @@ pub fn update_backup(
     }
     discard_update(&*backup)?;
     ensure_manifest(&*backup, format_version)?;
-    let had_state = find_replay_gap(&*backup)?.is_none();
     let earlier = EarlierBackup::read(&*backup, earlier, &capture)?;
     let update =
         Arc::new(UpdateDisk { backup: backup.clone(), kept_paths: earlier.kept_paths.clone() });
@@ -204,13 +193,8 @@ pub fn update_backup(
         let directory = locked.with_disk(update.clone());
         let report =
             verify_new_files(&directory, &earlier.kept_ranges, is_proof_valid, report_progress)?;
-        if had_state && let Some(height) = find_replay_gap(&*update)? {
-            return refuse(format!(
-                "the node lacks block {height} and has no snapshot from that height on, so the update \
-                 could not rebuild the state; the earlier backup can, and is kept"
-            ));
-        }
-        complete_report(&*backup, report, omissions)
+        let report = complete_report(&*backup, report, omissions)?;
+        check_replay_gap(source, report.replay_gap_height).map(|()| report)
     };
     let report = write_update().inspect_err(|_| _ = discard_update(&*backup))?;
     create_marker(source, &*update, spec)?;

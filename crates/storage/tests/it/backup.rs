@@ -324,3 +324,27 @@ fn a_backup_holds_the_blocks_below_an_unlinked_gap() {
         );
     }
 }
+
+#[test]
+fn a_first_backup_is_refused_until_the_state_can_be_rebuilt_from_it() {
+    let (disk, backup, chain) = (MemoryDisk::default(), MemoryDisk::default(), make_chain(1, 8, 1));
+    let directory = open_directory(&disk).unwrap();
+    let (mut store, _) = ChainStore::open(&directory).unwrap();
+    finalize_each(&mut store, &chain[1..=2]);
+    save_snapshot(&directory, 2).unwrap();
+    store.finalize_after_gap(&certify_block(&chain[8], 1), &chain[8..]).unwrap();
+    let back_up = || {
+        let (backup, node) = (Arc::new(backup.clone()), Some(NodeIndex(0)));
+        create_backup(&disk, backup, &make_spec(), node, &|_| true, &mut drop)
+    };
+    let message = back_up().unwrap_err().to_string();
+    assert!(message.contains("lacks block 7 and has no snapshot"), "{message}");
+    assert_eq!(backup.list_paths(), [""; 0]);
+    // A restore accepts such a copy of an earlier release, and reports the gap.
+    let report = copy_disk(&disk, &MemoryDisk::default()).unwrap();
+    assert_eq!(report.replay_gap_height, Some(Height(7)));
+
+    save_snapshot(&directory, 8).unwrap();
+    assert_eq!(back_up().unwrap().replay_gap_height, None);
+    open_directory(&backup).unwrap().accept_checkpoint(chain[8].header.compute_root()).unwrap();
+}
