@@ -22,4 +22,4 @@ merchants, so any threshold refuses one or admits the other, and a closed idle c
 
 **Test:** `crates/api/tests/http/bodies.rs`, `memory::a_flood_of_connections_does_not_close_another_client_s_idle_one`
 and `slow_disk::a_slow_summary_of_the_validator_set_blocks_no_other_request`.
-Expected to fail: `known_issue_a_flood_from_ten_addresses_does_not_close_an_idle_connection`.
+The flood from more addresses was [fixed later](bug-waits-exclude-other-clients.md).

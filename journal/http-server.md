@@ -57,8 +57,8 @@ A wait ends as soon as its client disconnects, unless it uses HTTP/1.1 through t
 |---|--:|---|
 | `max_connections_per_client` | 12,288 | likewise, among that client's connections; a trusted proxy is exempt. Its HTTP/1.1 requests count toward their clients: one gets at most 3/4 of all connections, and beyond 7/8 the largest gives way. |
 | `send_timeout_ms` | 30,000 | a client that takes longer to read one block is disconnected; on HTTP/2 its stream is reset, or else its connection closed |
-| All batches in progress | 64 MiB, 48 MiB for one client; less in a small memory budget | 429, first for an unfinished body of the client that holds the most |
-| Batches of statuses in progress, of all clients | the [memory for open requests](../docs/memory.md#budget): 112 bytes an id, and 640 during its look-up | 429, first for the client that holds the most |
+| All bodies that are arriving | 64 MiB, 48 MiB for one client; less in a small memory budget | 429, first for an unfinished body of the client that holds the most |
+| Batches of statuses in progress, of all clients | the [memory for open requests](../docs/memory.md#budget): 144 bytes an id, and 640 during its look-up | 429, first for the client that holds the most |
 | Response to a read with the header `Slotfin-Max-Response-Bytes`, which the proxy sets | that value | 421 without a body, also for an undeclared length; the proxy repeats the request on HTTP/1.1 |
 | Such repetitions in progress, each for up to 1 s | 256, or about a fifth of the connections | the 421 waits; 429 after `send_timeout_ms` |
 | Request line and headers | 64 KiB and 256 headers; in HTTP/2 16 KiB, or 64 KiB from a trusted proxy | 431, unless the rest arrives in the same read. Like invalid HTTP syntax (400), it has no JSON body. |

@@ -94,7 +94,7 @@ impl Progress {
 pub(crate) struct Activity {
     pub(crate) progress: Mutex<Progress>,
     /// One stalled stream must not end a proxy's connection, which its users share.
-    is_proxy: bool,
+    pub(crate) is_proxy: bool,
     /// Resets the connection.
     pub(crate) eviction_signal: Arc<Notify>,
     /// Closes the connection after its open requests.

@@ -30,10 +30,12 @@ pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
 const CLIENT_BODY_BYTES_PER_SECOND: u64 = 64 << 20;
 /// A TLS handshake counts toward the rate like a body of this size, which allows 2,048 a second.
 const HANDSHAKE_BODY_BYTES: usize = 32 << 10;
+/// The memory of every request includes this much for its items, which suffices for one payment.
+const COVERED_ITEM_BYTES: usize = 1_280;
 /// The step in which the memory of a body without a declared length grows.
 const BODY_GROWTH_BYTES: usize = 64 << 10;
 
-/// [`CONNECTION_BYTES`] of a connection's HTTP/2 tables or TLS buffers.
+/// [`CONNECTION_BYTES`] of a connection's read buffer, HTTP/2 tables or TLS buffers.
 pub(crate) struct BufferLease {
     _lease: Lease,
     _counter: Arc<()>,
@@ -53,7 +55,7 @@ pub(crate) struct Limits {
     bodies: FairQuota,
     /// One unit for each event stream.
     streams: FairQuota,
-    /// The unused bytes for large response chunks and large request heads.
+    /// The unused bytes for large response chunks.
     pub(crate) buffer_quota: Arc<Semaphore>,
 }
 
@@ -130,17 +132,15 @@ impl Limits {
             .ok_or_else(|| create_memory_refusal(client))
     }
 
-    /// Leases `id_bytes` for each id of a batch. A request's own memory covers one id.
-    pub(crate) fn lease_id_memory(
+    /// Leases what a request holds for its items or ids while it waits, unless its own memory covers that.
+    pub(crate) fn lease_item_memory(
         &self,
         client: IpAddr,
-        id_count: usize,
-        id_bytes: usize,
+        byte_count: usize,
         eviction_signal: &Arc<Notify>,
     ) -> ApiResult<Option<Lease>> {
-        let lease =
-            || self.lease_request_memory(client, id_count * id_bytes, false, eviction_signal);
-        (id_count > 1).then(lease).transpose()
+        let lease = || self.lease_request_memory(client, byte_count, false, eviction_signal);
+        (byte_count > COVERED_ITEM_BYTES).then(lease).transpose()
     }
 
     pub(crate) fn count_streams(&self) -> usize {

@@ -19,13 +19,13 @@ pub(crate) struct MemoryLimits {
     pub(crate) connection_count: u32,
     /// What each connection is charged, on either listener.
     pub(crate) connection_bytes: usize,
-    /// For connections, the requests that share one, and awaited ids.
+    /// For connections, their buffers, the requests that share one, and the items of batches.
     pub(crate) request_bytes: usize,
     /// Beyond `request_bytes`, for responses and for monitoring.
     pub(crate) reserve_bytes: usize,
     /// For the bodies of batches.
     pub(crate) body_bytes: usize,
-    /// For large response chunks and large request heads.
+    /// For large response chunks.
     pub(crate) buffer_bytes: usize,
     /// For old blocks that are being sent.
     pub(crate) block_bytes: usize,

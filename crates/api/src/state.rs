@@ -38,6 +38,8 @@ use crate::{
 pub(crate) const MAX_CONCURRENT_LOOKUPS: usize = 8;
 /// The look-ups of one request that share a change of threads.
 pub(crate) const LOOKUPS_PER_READ: usize = 16;
+/// Each takes a core, for up to 25 ms if its signatures are invalid.
+const MAX_CONCURRENT_SIGNATURE_CHECKS: usize = 2;
 const MAX_CONCURRENT_RECEIPTS: usize = 8;
 /// Each of these hashes a whole block.
 const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
@@ -75,6 +77,7 @@ pub(crate) struct ApiState {
     staleness: StalenessMonitor,
     sync_stall: SyncStallMonitor,
     lookups: FairQueue,
+    signature_checks: FairQueue,
     changes: watch::Sender<()>,
 }
 
@@ -110,6 +113,7 @@ impl ApiState {
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
             sync_stall: SyncStallMonitor::new(backend.get_spec().clock.timing),
             lookups: FairQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
+            signature_checks: FairQueue::new("signature checks", MAX_CONCURRENT_SIGNATURE_CHECKS),
             changes: watch::Sender::new(()),
             config,
             backend,
@@ -285,7 +289,8 @@ impl ApiState {
         payments: Vec<Payment>,
     ) -> Vec<ApiResult<()>> {
         let (backend, payment_count) = (self.backend.clone(), payments.len());
-        let check = self.lookups.run_read(client, move || Ok(backend.check_signatures(&payments)));
+        let check =
+            self.signature_checks.run_read(client, move || Ok(backend.check_signatures(&payments)));
         check.await.unwrap_or_else(|error| vec![Err(error); payment_count])
     }
 

@@ -9,10 +9,7 @@ use std::{
     time::Instant,
 };
 
-use tokio::{
-    io::{AsyncRead, AsyncReadExt as _, ReadBuf},
-    sync::{OwnedSemaphorePermit, Semaphore},
-};
+use tokio::io::{AsyncRead, AsyncReadExt as _, ReadBuf};
 
 use crate::{activity::Activity, connection_memory::ConnectionMemory, http2::ConnectionLoad};
 
@@ -24,20 +21,19 @@ const MAX_READ_BYTES: usize = (8 << 10) - 1;
 pub(crate) struct BoundedReader<R> {
     reader: R,
     activity: Arc<Activity>,
-    buffer_quota: Arc<Semaphore>,
-    /// For a read buffer that a large request head has grown.
-    buffer_permit: Option<OwnedSemaphorePermit>,
-    http2_memory: Option<ConnectionMemory>,
+    /// For the tables of HTTP/2, or a read buffer that a large head of HTTP/1.1 has grown.
+    memory: ConnectionMemory,
+    is_proxy: bool,
 }
 
 impl<R> BoundedReader<R> {
     pub(crate) fn new(
         reader: R,
         activity: Arc<Activity>,
-        buffer_quota: Arc<Semaphore>,
-        http2_memory: Option<ConnectionMemory>,
+        memory: ConnectionMemory,
+        is_proxy: bool,
     ) -> Self {
-        Self { reader, activity, buffer_quota, buffer_permit: None, http2_memory }
+        Self { reader, activity, memory, is_proxy }
     }
 }
 
@@ -47,12 +43,9 @@ impl<R: AsyncRead + Unpin> AsyncRead for BoundedReader<R> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let Self { reader, activity, buffer_quota, buffer_permit, http2_memory } = self.get_mut();
+        let Self { reader, activity, memory, is_proxy } = self.get_mut();
         let progress = activity.progress.lock();
-        if buffer_permit.is_none() && progress.head_bytes >= MAX_READ_BYTES {
-            let permit = buffer_quota.clone().try_acquire_many_owned(2 * MAX_HEAD_BYTES as u32);
-            *buffer_permit = Some(permit.map_err(|_| io::ErrorKind::OutOfMemory)?);
-        }
+        let has_large_head = progress.head_bytes >= MAX_READ_BYTES;
         let max_bytes = match progress.is_http1 {
             true => MAX_READ_BYTES - progress.head_bytes % MAX_READ_BYTES,
             false => progress.read_credit_bytes,
@@ -66,6 +59,9 @@ impl<R: AsyncRead + Unpin> AsyncRead for BoundedReader<R> {
         }
         // A read of TLS may write an alert, which takes this lock.
         drop(progress);
+        if has_large_head {
+            memory.reserve_bytes(2 * MAX_HEAD_BYTES, &activity.eviction_signal)?;
+        }
         let previous_bytes = buffer.filled().len();
         let poll = Pin::new(&mut reader.take(max_bytes as u64)).poll_read(context, buffer);
         let input = &buffer.filled()[previous_bytes..];
@@ -86,7 +82,8 @@ impl<R: AsyncRead + Unpin> AsyncRead for BoundedReader<R> {
                 stream_count: progress.open_request_count + progress.unsent_chunks.len(),
             };
             drop(progress);
-            if let Some(memory) = http2_memory {
+            // A proxy opens a connection only when its others are full of requests, which have leases.
+            if !*is_proxy {
                 memory.reserve_bytes(load.estimate_bytes(), &activity.eviction_signal)?;
             }
         } else if progress.open_request_count == 0 {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use slab::Slab;
-use slotfin_types::{BlockHeader, PaymentId, api::PaymentResponse};
+use slotfin_types::{BlockHeader, Hash, PaymentId, api::PaymentResponse};
 use tokio::sync::{Notify, RwLock};
 
 use crate::FinalizedBlock;
@@ -28,8 +28,9 @@ type Wakeup = (u64, Arc<Notify>);
 struct Waiter {
     /// `None` once the waiter is being woken.
     wakeup: Option<Wakeup>,
-    /// The statuses of the matching payments in the blocks since its start.
-    answers: Vec<PaymentResponse>,
+    /// The matching payments in the blocks since its start, each as a block with its root, and an index.
+    /// One block can match all waiters, so their statuses are built only as each of them runs.
+    matches: Vec<(Arc<(FinalizedBlock, Hash)>, usize)>,
 }
 
 #[derive(Default)]
@@ -42,20 +43,14 @@ struct Index {
 }
 
 impl Index {
-    fn apply_block(
-        &mut self,
-        FinalizedBlock { block, payment_ids }: &FinalizedBlock,
-    ) -> Vec<Wakeup> {
-        let (BlockHeader { slot, height, .. }, root) = (block.header, block.header.compute_root());
-        let mut wakeups = Vec::new();
-        for (id, (entry, &outcome)) in
-            payment_ids.iter().zip(block.payments.iter().zip(&block.outcomes))
-        {
+    fn apply_block(&mut self, finalized: &FinalizedBlock) -> Vec<Wakeup> {
+        let (header, mut wakeups) = (finalized.block.header, Vec::new());
+        let (slot, source) = (header.slot, Arc::new((finalized.clone(), header.compute_root())));
+        for (index, id) in finalized.payment_ids.iter().enumerate() {
             for &(.., key) in self.entries.range(create_entry(id, 0)..=create_entry(id, usize::MAX))
             {
                 let waiter = &mut self.waiters[key as usize];
-                let answer = PaymentResponse::with_block(*id, outcome, slot, height, root);
-                waiter.answers.push(answer.with_entry(entry, outcome));
+                waiter.matches.push((source.clone(), index));
                 wakeups.extend(waiter.wakeup.take());
             }
         }
@@ -102,7 +97,7 @@ impl WaitIndex {
         (index.generation == generation).then(|| {
             index.last_sequence += 1;
             let wakeup = Some((index.last_sequence, signal));
-            let key = index.waiters.insert(Waiter { wakeup, answers: Vec::new() });
+            let key = index.waiters.insert(Waiter { wakeup, matches: Vec::new() });
             index.entries.extend(ids.iter().map(|id| create_entry(id, key)));
             Wait { waits: self, ids, key }
         })
@@ -144,7 +139,13 @@ pub(crate) struct Wait<'a> {
 impl Wait<'_> {
     /// The statuses from the blocks since the wait's start, sorted by id.
     pub(crate) fn into_answers(self) -> Vec<PaymentResponse> {
-        let mut answers = std::mem::take(&mut self.waits.index.lock().waiters[self.key].answers);
+        let matches = std::mem::take(&mut self.waits.index.lock().waiters[self.key].matches);
+        let mut answers = Vec::from_iter(matches.into_iter().map(|(source, index)| {
+            let (FinalizedBlock { block, payment_ids }, root) = &*source;
+            let (BlockHeader { slot, height, .. }, outcome) = (block.header, block.outcomes[index]);
+            PaymentResponse::with_block(payment_ids[index], outcome, slot, height, *root)
+                .with_entry(&block.payments[index], outcome)
+        }));
         answers.sort_unstable_by_key(|answer| answer.id);
         answers
     }

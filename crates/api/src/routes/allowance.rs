@@ -1,8 +1,8 @@
 //! A sender's allowance of new accounts, so that a payroll can be checked before its first payment.
 
-use std::time::Duration;
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use slotfin_types::{
     AccountKey,
@@ -13,6 +13,7 @@ use super::{errors::DataRouteErrors, submission::check_batch_size};
 use crate::{
     ApiError, ApiResult,
     json_body::{MAX_SPECIAL_BYTES, parse_body},
+    limits::create_memory_refusal,
     parameters::PathSegment,
     state::SharedState,
 };
@@ -31,16 +32,25 @@ use crate::{
 )]
 pub(super) async fn query_allowance(
     State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
     PathSegment(sender): PathSegment<AccountKey>,
     body: Bytes,
 ) -> ApiResult<Json<AllowanceResponse>> {
     let request: AllowanceRequest =
         parse_body(&body, MAX_SPECIAL_BYTES, "a JSON object with recipients")?;
+    drop(body);
     check_batch_size(request.recipients.len())?;
     state.check_current()?;
     let timeout_ms = state.backend.get_answer_timeout_ms();
+    let (byte_count, eviction_signal) =
+        (request.recipients.capacity() * size_of::<AccountKey>(), Arc::default());
+    let _lease = state.limits.lease_item_memory(client, byte_count, &eviction_signal)?;
     let query = state.backend.query_allowance(sender, request);
-    let answer = tokio::time::timeout(Duration::from_millis(timeout_ms), query).await;
+    let answer = tokio::select! {
+        biased;
+        answer = tokio::time::timeout(Duration::from_millis(timeout_ms), query) => answer,
+        () = eviction_signal.notified() => return Err(create_memory_refusal(client)),
+    };
     let create_error = |_| {
         let message = format!("the pool has not applied the latest block within {timeout_ms} ms");
         ApiError::new(ErrorCode::Syncing, message)

@@ -32,8 +32,8 @@ use crate::{
 };
 
 const MAX_WAIT_MS: u64 = 120_000;
-/// An awaited id, in its request and in the index.
-const AWAITED_ID_BYTES: usize = 112;
+/// An awaited id, in its request, in the index and among the matches.
+const AWAITED_ID_BYTES: usize = 144;
 /// An id during its look-up: two copies, its share of the queued reads, and its status or error. It is
 /// leased at once, because a smaller first lease would evict the look-ups in progress.
 const LOOKUP_BYTES: usize = 640;
@@ -83,7 +83,8 @@ async fn wait_for_statuses(
         }
         drop(results);
         let signal = Arc::default();
-        let lease = state.limits.lease_id_memory(client, ids.len(), AWAITED_ID_BYTES, &signal)?;
+        let lease =
+            state.limits.lease_item_memory(client, ids.len() * AWAITED_ID_BYTES, &signal)?;
         answers = match state.get_worker_waits().register_wait(ids, generation, signal.clone()) {
             Some(wait) => {
                 let _ = timeout_at(deadline, signal.notified()).await;
@@ -116,7 +117,8 @@ async fn read_statuses(
         Ok(ids.iter().filter_map(|id| find_answer(id).or_else(|| other_results.next())).collect())
     };
     let eviction_signal = Arc::default();
-    let _lease = state.limits.lease_id_memory(client, ids.len(), LOOKUP_BYTES, &eviction_signal)?;
+    let _lease =
+        state.limits.lease_item_memory(client, ids.len() * LOOKUP_BYTES, &eviction_signal)?;
     tokio::select! {
         biased;
         result = lookup => result,

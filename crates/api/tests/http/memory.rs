@@ -83,14 +83,24 @@ async fn slow_readers_of_old_blocks_stop_no_other_client_and_lose_no_payment() {
 }
 
 #[tokio::test]
-async fn a_large_request_head_is_accepted_only_while_the_budget_holds_it() {
+async fn large_request_heads_are_bounded_and_the_largest_client_gives_way() {
     let (server, mut sockets) = (start_server(), Vec::new());
     let request = format!("GET /health HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(12_000));
-    for is_answered in [true, true, false] {
-        let mut socket = send_bytes(&server, request.as_bytes()).await;
-        assert_eq!(socket.read_u8().await.is_ok(), is_answered);
+    let mut is_answered = async |host| {
+        let mut socket = send_from_host(&server, host, &request).await;
+        let result = socket.read_u8().await;
         sockets.push(socket);
+        result.is_ok()
+    };
+    // Each takes 128 KiB, so 22 exceed the memory for requests.
+    for host in [2, 3] {
+        let mut answered_count = 0;
+        while is_answered(host).await {
+            answered_count += 1;
+            assert!(answered_count < 22, "the heads exceed the memory");
+        }
     }
+    assert!(is_answered(4).await, "the heads of other clients have excluded one");
     let large_body = serde_json::to_vec(&vec![create_payment(1, 0); 100]).unwrap();
     assert_eq!(server.post("/v1/payments/batch", large_body).await.status(), 200);
     assert_eq!(server.get("/v1/blocks/0").await.json::<BlockResponse>().await.unwrap().height.0, 0);
@@ -161,9 +171,42 @@ async fn connect_from_host(server: &TestServer, host: u8) -> tokio::net::TcpStre
     socket.connect(server.address).await.unwrap()
 }
 
+async fn send_from_host(server: &TestServer, host: u8, request: &str) -> tokio::net::TcpStream {
+    let mut socket = connect_from_host(server, host).await;
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
+}
+
 #[tokio::test]
-#[should_panic(expected = "a flood has closed an idle connection")]
-async fn known_issue_a_flood_from_ten_addresses_does_not_close_an_idle_connection() {
+async fn the_waits_and_streams_of_two_clients_exclude_no_third() {
+    let wait_path = format!("/v1/payments/{}?wait_ms=120000", "ff".repeat(32));
+    for (path, metric) in
+        [(&*wait_path, "slotfin_http_waits"), ("/v1/events", "slotfin_http_event_streams")]
+    {
+        let (server, mut sockets) = (start_server(), Vec::new());
+        let request = format!("GET {path} HTTP/1.1\r\n\r\n");
+        // Those that fill the table are opened without a scrape, whose connection could replace one.
+        for host in [2, 3].repeat(MAX_CONNECTIONS) {
+            sockets.push(send_from_host(&server, host, &request).await);
+        }
+        let count_open = async || {
+            let metrics = server.get("/metrics").await.text().await.unwrap();
+            let value = metrics.lines().find_map(|line| line.strip_prefix(metric));
+            value.unwrap().trim().parse::<usize>().unwrap()
+        };
+        wait_until(async || count_open().await > MAX_CONNECTIONS).await;
+        for _ in 0..10 {
+            let mut socket = send_from_host(&server, 4, "GET /v1/events HTTP/1.1\r\n\r\n").await;
+            let mut status_line = [0; 12];
+            socket.read_exact(&mut status_line).await.unwrap();
+            assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 200");
+            sockets.push(socket);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_flood_from_ten_addresses_does_not_close_an_idle_connection() {
     let (server, mut sockets) = (start_server(), Vec::new());
     let mut idle_socket = connect_from_host(&server, 2).await;
     server.wait_for_metric("slotfin_http_connections", 2).await;
@@ -209,6 +252,38 @@ async fn the_status_batches_of_all_clients_share_the_memory_during_their_look_up
     assert!(response.starts_with("HTTP/1.0 200"), "an equal batch has evicted one: {response}");
     server.wait_for_metric("slotfin_http_request_bytes", 0).await;
     assert_eq!(server.post("/v1/payments/statuses", body).await.status(), 200);
+}
+
+/// The memory for requests holds 3 of these batches, and one client's share 2.
+#[tokio::test]
+async fn each_item_of_a_batch_counts_toward_the_memory_however_short_it_is() {
+    let payment = serde_json::to_string(&create_payment(1, 0)).unwrap();
+    let transaction = serde_json::to_string(&crate::transactions::create_split(1)).unwrap();
+    for (path, item) in [("/v1/payments/batch", payment), ("/v1/transactions", transaction)] {
+        let (server, body) = (start_server(), format!("[{item}{}]", ",0".repeat(999)));
+        server.node.state.lock().is_pool_blocked = true;
+        let request =
+            format!("POST {path} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let mut sockets = Vec::new();
+        for host in [2, 2, 3] {
+            sockets.push(send_from_host(&server, host, &request).await);
+            wait_until(async || server.node.state.lock().submission_count == sockets.len()).await;
+        }
+        let read_response = async |socket| {
+            let response = tokio::time::timeout(TEST_TIMEOUT, read_until_closed(socket)).await;
+            response.expect("the batches exceed the memory")
+        };
+        let response = read_response(send_from_host(&server, 2, &request).await).await;
+        assert!(response.starts_with("HTTP/1.0 429"), "{response}");
+        assert_eq!(server.node.state.lock().submission_count, 3, "a refusal had an effect");
+
+        sockets.push(send_from_host(&server, 4, &request).await);
+        let response = read_response(sockets.remove(0)).await;
+        assert!(response.starts_with("HTTP/1.0 504"), "{response}");
+        assert_eq!(response.matches("null").count(), 1_000);
+        drop(sockets);
+        server.wait_for_metric("slotfin_http_request_bytes", 0).await;
+    }
 }
 
 /// Stalls the look-ups of an id until it is dropped, so that the server of a failed test can stop.

@@ -309,3 +309,16 @@ fn one_file_with_windows_line_ends_may_hold_the_key_and_the_chain() {
     let (certificate_file, key_file) = (key_file.clone(), key_file.clone());
     TlsCertificate::read_files(&TlsConfig { listen: *listen, certificate_file, key_file }).unwrap();
 }
+
+#[tokio::test]
+async fn the_operator_is_served_while_public_streams_hold_all_connections() {
+    let config = ApiConfig { max_connections: 16.try_into().unwrap(), ..ApiConfig::default() };
+    let (server, mut streams) = (TlsServer::start(config), Vec::new());
+    for host in 2..18 {
+        let builder = server.identity.configure_client().http1_only();
+        let client = builder.local_address(Some([127, 0, 0, host].into())).build().unwrap();
+        let stream = client.get(server.get_url("/v1/events")).send().await.unwrap();
+        streams.push(stream.error_for_status().unwrap());
+    }
+    assert_eq!(server.plain.get("/v1/status").await.status(), 200);
+}

@@ -9,7 +9,7 @@ use crate::{
     rows::{create_transaction, create_transfer},
 };
 
-fn create_split(transfer_count: u64) -> SignedTransaction {
+pub fn create_split(transfer_count: u64) -> SignedTransaction {
     create_transaction((1..=transfer_count).map(|amount| create_transfer(amount, 1)).collect())
 }
 
