@@ -124,15 +124,25 @@ impl MemoryQuota {
         self.surplus_bytes = self.surplus_bytes.min(self.count_bytes_above_half());
     }
 
-    /// Whether `owner` may store one more batch.
-    pub fn has_capacity(&self, membership: &Membership, owner: Owner) -> bool {
-        let get_owner_bytes = || self.owner_bytes.get(owner).copied().unwrap_or(0);
+    /// The number of payments that one origin may store while the others store none, at least.
+    pub fn get_shared_payment_count(&self) -> usize {
+        self.compute_origin_bytes().1 / 2 / PAYMENT_BYTES
+    }
+
+    /// The used fraction of what `owner` may store.
+    pub fn compute_fill(&self, membership: &Membership, owner: Owner) -> f64 {
+        let owner_bytes = self.owner_bytes.get(owner).copied().unwrap_or(0) as f64;
         let (used_bytes, max_bytes) = self.compute_origin_bytes();
         if owner == Owner::Proposals {
-            return get_owner_bytes() < self.get_max_bytes() - max_bytes;
+            return owner_bytes / (self.get_max_bytes() - max_bytes) as f64;
         }
-        used_bytes < max_bytes / 2
-            || (used_bytes - self.surplus_bytes < max_bytes
-                && (get_owner_bytes() as f64) < owner.get_share(membership) * max_bytes as f64)
+        let total_fill = (used_bytes - self.surplus_bytes) as f64 / max_bytes as f64;
+        let share_fill = owner_bytes / (owner.get_share(membership) * max_bytes as f64);
+        (used_bytes as f64 / (max_bytes / 2) as f64).min(total_fill.max(share_fill))
+    }
+
+    /// Whether `owner` may store one more batch.
+    pub fn has_capacity(&self, membership: &Membership, owner: Owner) -> bool {
+        self.compute_fill(membership, owner) < 1.0
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger};
 use slotfin_mempool::{
-    Admission, BatchKeys, LogWrite, ManifestResolver, Pool, PoolInput, PoolOutput, PoolPort,
-    PoolSetup, PoolTime, PoolView, Refusal, Resolution,
+    Admission, BatchKeys, LogWrite, ManifestResolver, Pool, PoolConfig, PoolInput, PoolOutput,
+    PoolPort, PoolSetup, PoolTime, PoolView, Refusal, Resolution,
 };
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
@@ -107,6 +107,15 @@ impl TestChain {
     }
 
     pub fn start_node(&self, index: u32, boot_count: u8) -> TestNode {
+        self.start_configured_node(index, boot_count, PoolConfig::default())
+    }
+
+    pub fn start_configured_node(
+        &self,
+        index: u32,
+        boot_count: u8,
+        config: PoolConfig,
+    ) -> TestNode {
         let (spec, node) = (self.spec.clone(), NodeIndex(index));
         let seed = hash_parts(&[&index.to_le_bytes(), &[boot_count]]).0;
         let state = FinalizedState::from_genesis(&spec, &self.accounts_file[..], seed).unwrap();
@@ -117,7 +126,7 @@ impl TestChain {
                 .map(|unit| vec![has_valid_signatures(&chain_id, unit); unit.len()]);
             results.flatten().collect()
         });
-        let (config, keys) = (Default::default(), Arc::new(self.get_keys(index)));
+        let keys = Arc::new(self.get_keys(index));
         let sets = ValidatorSets::from(spec);
         let setup = PoolSetup {
             sets: sets.clone(),

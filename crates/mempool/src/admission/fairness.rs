@@ -1,4 +1,4 @@
-//! Shares block space, unexpired ids and new accounts by balance, because payments have no fees.
+//! Shares block space, memory, unexpired ids and new accounts by balance, because payments have no fees.
 //!
 //! A sender's *rank* is its use of a resource divided by its share of all money. The higher the
 //! rank, the lower the fill level of the resource at which the sender is refused. A flood thus fills

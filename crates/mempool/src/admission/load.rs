@@ -34,8 +34,9 @@ pub(crate) struct PoolLoad {
     pub recent_block_size: usize,
     /// Whether a confirmation of this node's batches was recently late.
     pub is_congested: bool,
-    /// Whether this node may store another batch of its own.
-    pub has_memory: bool,
+    /// The used fraction of the memory for this node's batches, and the payments that it holds.
+    pub memory_fill: f64,
+    pub memory_capacity: usize,
 }
 
 impl PoolLoad {

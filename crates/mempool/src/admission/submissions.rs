@@ -121,9 +121,21 @@ impl AdmissionControl {
             Overload::Backlog,
         )?;
         self.check_expiry_margin(load, block_count, id.get_expiry_slot())?;
-        if !load.has_memory {
-            return Err(Overload::Memory);
-        }
+        // It fills before the backlog on a small machine, or where clients send copies to many nodes.
+        let memory_usage = load.memory_fill * load.memory_capacity as f64;
+        let memory = Resource {
+            capacity: load.memory_capacity as f64,
+            min_level: UNRANKED_BLOCKS / BACKLOG_BLOCKS,
+            total_usage: memory_usage,
+            origin_usage: memory_usage,
+            origin_share: 1.0,
+        };
+        check_share(
+            memory,
+            (earlier_usage.payments, usage.payments),
+            Overload::SenderMemory,
+            Overload::Memory,
+        )?;
         if is_copy && !creates_account {
             return Ok(Permit { usage, access });
         }

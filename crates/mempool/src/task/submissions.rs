@@ -2,8 +2,8 @@
 
 use slotfin_ledger::{PreparedPayment, prepare_payments};
 use slotfin_types::{
-    AccountKey, ChainParameters, Height, LaneId, Payment, SignedTransaction, Slot, Transaction,
-    split_units,
+    AccountKey, ChainParameters, Height, LaneId, Operation, Payment, SignedTransaction, Slot,
+    Transaction, split_units,
 };
 
 use super::declines::DeclineCheck;
@@ -11,6 +11,9 @@ use crate::admission::SenderHash;
 use crate::units::{StateItem, list_new_items};
 use crate::view::SharedState;
 use crate::{ClientId, Refusal};
+
+/// The check of a key in a new signer set takes as long as this many valid signatures.
+const NEW_KEY_COST: usize = 3;
 
 /// A client's payment or transaction, with what the finalized state says about it.
 pub(crate) struct Submission {
@@ -55,6 +58,20 @@ impl Submission {
         self.transaction.as_ref().map_or(std::slice::from_ref(&self.prepared), |pair| &pair.1)
     }
 
+    /// The CPU time of its verification in units of one valid signature, or 0 if it is refused already.
+    pub fn estimate_cost(&self) -> usize {
+        let operations =
+            self.get_transaction().into_iter().flat_map(|transaction| &transaction.operations);
+        let key_counts = operations.map(|operation| match operation {
+            Operation::SetSigners(set) => set.keys.len(),
+            _ => 0,
+        });
+        match self.refusal {
+            None => self.get_entries().len() + NEW_KEY_COST * key_counts.sum::<usize>(),
+            Some(_) => 0,
+        }
+    }
+
     pub fn get_transaction(&self) -> Option<&Transaction> {
         self.transaction.as_ref().map(|pair| &pair.0)
     }
@@ -78,6 +95,8 @@ pub(crate) struct EpochParameters {
 pub(crate) struct Request {
     /// Orders requests by arrival.
     pub number: u64,
+    /// Orders the parts of a request while it is divided for its verification.
+    pub part_index: usize,
     pub client: ClientId,
     /// The latest slot whose block the client may have seen finalized.
     finalizable_slot: Slot,
@@ -88,6 +107,8 @@ pub(crate) struct Request {
     /// The finalized block whose state `submissions` describe.
     pub tip_height: Height,
     pub tip_slot: Slot,
+    /// Whether some of `submissions` describe a later state.
+    pub has_mixed_states: bool,
     /// The number of entries that were undecided when the signatures were verified.
     pub verified_count: Option<usize>,
 }
@@ -103,6 +124,20 @@ impl Request {
         Self { number, client, finalizable_slot, entry_count, payments, ..Self::default() }
     }
 
+    /// Moves the prepared units from `unit_index` on into the part `part_index`.
+    pub fn split_off(&mut self, unit_index: usize, part_index: usize) -> Self {
+        let submissions = self.submissions.split_off(unit_index);
+        Self { part_index, submissions, payments: Vec::new(), ..*self }
+    }
+
+    /// Reverses [`Self::split_off`].
+    pub fn append_part(mut self, mut part: Self) -> Self {
+        self.submissions.append(&mut part.submissions);
+        self.has_mixed_states |= self.tip_height != part.tip_height;
+        self.verified_count = self.verified_count.or(part.verified_count);
+        self
+    }
+
     /// The number of entries without a refusal.
     pub fn count_undecided(&self) -> usize {
         let undecided = self.submissions.iter().filter(|submission| submission.refusal.is_none());
@@ -116,6 +151,7 @@ impl Request {
     fn read_state(&mut self, shared: &SharedState, parameters: &EpochParameters) {
         let state = shared.state.lock_state();
         (self.tip_height, self.tip_slot) = (state.get_header().height, state.get_header().slot);
+        self.has_mixed_states = false;
         // Each stage is its own loop, so that its cache misses overlap.
         for submission in &mut self.submissions {
             submission.balance = state.get_sender_balance(&submission.prepared);

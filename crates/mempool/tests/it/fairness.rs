@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use slotfin_mempool::PoolConfig;
 use slotfin_types::{ChainSpec, Genesis, Payment};
 
 use crate::fixture::{SLOT_MS, TestChain, create_payment, derive_key, encode_accounts};
@@ -125,6 +126,26 @@ fn a_dust_flood_leaves_block_space_and_ids_to_ordinary_and_to_tiny_wallets() {
         (20_000..32_000).contains(&flood_counts[0]) && flood_counts[19] < 1_000,
         "{flood_counts:?}"
     );
+}
+
+/// The pool's memory holds far less than a block, so the backlog refuses nobody.
+#[test]
+fn a_dust_flood_leaves_the_pool_s_memory_to_ordinary_and_to_tiny_wallets() {
+    for flooded_nodes in [0..1, 0..2] {
+        let mut economy = TestEconomy::new(|_| {});
+        let (chain, dust_wallet) = (&economy.network.chain, FIRST_NEW_WALLET);
+        let config = PoolConfig { max_stored_bytes: Some(12 << 20), ..PoolConfig::default() };
+        economy.network.nodes =
+            Vec::from_iter((0..2).map(|index| chain.start_configured_node(index, 0, config)));
+        assert_eq!(economy.count_admitted(0, [(0, dust_wallet, 1)]), 1);
+        economy.skip_slots(0);
+        for node in flooded_nodes.cycle().take(30) {
+            economy.count_admitted(node, [(dust_wallet, dust_wallet, 1); 1_000]);
+        }
+        assert_eq!(economy.count_admitted(0, [(dust_wallet, dust_wallet, 1)]), 0);
+        let senders = (1..=1_000).chain([TINY_WALLET]);
+        assert_eq!(economy.count_admitted(0, senders.map(|sender| (sender, 2, 1))), 1_001);
+    }
 }
 
 /// 2,000 wallets of 10,000 beside an idle treasury.
