@@ -40,6 +40,5 @@ later wrote 42 MB, and read 11 blocks instead of 219. With 353a9c9, a second bac
 
 ## Limits
 
-Old blocks are not read again, so only a restore or `verify-data` finds later damage. An update still lists all block files, and reads all headers
-(1 GB a year), the key tables and both snapshots. An interrupted update starts over. After operators have reversed blocks that created accounts, the
-keys can differ, and the next backup then needs a new directory.
+An update [reads the checksums of all old blocks](bug-update-ignores-damaged-blocks.md), all headers (1 GB a year), the key tables and both
+snapshots. An interrupted update starts over. Keys of reversed accounts are [replaced](bug-update-refuses-reversed-keys.md).

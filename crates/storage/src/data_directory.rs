@@ -110,24 +110,28 @@ fn list_markers(disk: &dyn Disk, expected: Hash) -> Result<Vec<(String, u32)>> {
     Ok(markers)
 }
 
+/// The name of the marker with the highest version.
+pub(crate) fn find_highest_marker(disk: &dyn Disk) -> Result<Option<String>> {
+    let names = disk.list_directory("")?.into_iter();
+    Ok(names.filter_map(|name| Some((parse_marker_name(&name)?, name))).max().map(|pair| pair.1))
+}
+
 /// Leaves only the marker with the highest version.
 pub(crate) fn remove_lower_markers(disk: &dyn Disk) -> Result<()> {
-    let mut markers = disk.list_directory("")?;
-    markers.retain(|name| parse_marker_name(name).is_some());
-    markers.sort_by_key(|name| parse_marker_name(name));
-    markers.iter().rev().skip(1).try_for_each(|name| disk.remove_file(name))
+    let (mut markers, highest) = (disk.list_directory("")?, find_highest_marker(disk)?);
+    markers.retain(|name| parse_marker_name(name).is_some() && Some(name) != highest.as_ref());
+    markers.iter().try_for_each(|name| disk.remove_file(name))
 }
 
 /// Whether `disk` has the marker of a data directory or a backup, of any chain and version.
 pub fn has_marker(disk: &dyn Disk) -> Result<bool> {
-    Ok(disk.list_directory("")?.iter().any(|name| parse_marker_name(name).is_some()))
+    Ok(find_highest_marker(disk)?.is_some())
 }
 
 /// Whether `disk` has format 1, whose first release wrote no node record.
 pub(crate) fn has_first_format(disk: &dyn Disk) -> Result<bool> {
-    let names = disk.list_directory("")?;
-    Ok(names.iter().filter_map(|name| parse_marker_name(name)).map(|marker| marker.0).max()
-        == Some(1))
+    let marker = find_highest_marker(disk)?.and_then(|name| parse_marker_name(&name));
+    Ok(marker.is_some_and(|(version, _)| version == 1))
 }
 
 /// The lowest version among the markers. Like [`list_markers`], but also fails without a marker.

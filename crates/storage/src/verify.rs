@@ -51,7 +51,8 @@ pub struct VerificationReport {
     pub block_count: u64,
     /// The number of payments in them.
     pub payment_count: u64,
-    /// The blocks of an earlier backup that its update did not read. The other counts omit them.
+    /// The blocks of an earlier backup of which its update verified only the checksums and links. The
+    /// other counts omit them.
     #[serde(skip_serializing_if = "is_zero")]
     pub kept_block_count: u64,
     /// The number of valid finality proofs.
@@ -72,6 +73,9 @@ pub struct VerificationReport {
     /// The torn or corrupt records of its source that a copy omits, each with its path.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub omitted_records: Vec<String>,
+    /// The damaged blocks that an update found in the earlier backup. It copies those that the node has.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub earlier_block_defects: Vec<String>,
 }
 
 fn is_zero(count: &u64) -> bool {

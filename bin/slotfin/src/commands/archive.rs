@@ -19,7 +19,7 @@ use slotfin_types::{
 };
 
 use super::{
-    data_options::ChainOptions,
+    data_options::{ChainOptions, open_for_reading},
     output::Output,
     trust_options::TrustOptions,
     verify_data::{create_progress_printer, create_proof_verifier, is_valid_proof},
@@ -82,7 +82,7 @@ fn export_blocks(args: ExportArgs, output: Output) -> anyhow::Result<ExitCode> {
         false => Err("has an invalid finality proof".into()),
     };
     let setup = ExportSetup {
-        source: Arc::new(RealDisk::new(&files.data_dir)),
+        source: open_for_reading(&files.data_dir)?,
         destination: Arc::new(RealDisk::new(&args.directory)),
         sets: sets.clone(),
         genesis_files: [&*open_file(&files.genesis_file)?, &*open_file(&files.accounts_file)?],

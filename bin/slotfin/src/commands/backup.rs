@@ -13,7 +13,9 @@ use slotfin_storage::{
 use slotfin_types::ChainSpec;
 
 use super::{
-    data_options::{DataOptions, find_directory_owner, find_node_index, load_sets},
+    data_options::{
+        DataOptions, find_directory_owner, find_node_index, load_sets, open_for_reading,
+    },
     output::Output,
     verify_data::{create_progress_printer, create_proof_verifier, warn_of_replay_gap},
 };
@@ -76,7 +78,7 @@ fn copy_and_report(
         if destination == config.data_dir { copy_directory } else { create_backup };
     let write_copy = if is_update { update_backup } else { write_first_copy };
     let report = write_copy(
-        &RealDisk::new(source),
+        &*open_for_reading(source)?,
         destination_disk,
         spec,
         owner,
@@ -85,6 +87,9 @@ fn copy_and_report(
     )?;
     for description in &report.omitted_records {
         eprintln!("warning: the copy omits a torn or corrupt record: {description}");
+    }
+    for description in &report.earlier_block_defects {
+        eprintln!("warning: the earlier backup was damaged: {description}");
     }
     let pruned_cause = if is_update { ", or has pruned since the earlier backup" } else { "" };
     for range in &report.missing_ranges {

@@ -8,7 +8,9 @@ use std::{
 use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
 use slotfin_node::{ChainFiles, FollowerConfig, NodeConfig, read_checkpoint, read_genesis};
-use slotfin_storage::{DataDirectory, EpochStore, RealDisk};
+use slotfin_storage::{
+    DataDirectory, Disk, EpochStore, ReadOnlyDisk, RealDisk, view_committed_update,
+};
 use slotfin_types::{ChainSpec, Epoch, NodeIndex, ValidatorSets};
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
@@ -102,6 +104,11 @@ impl ChainOptions {
     }
 }
 
+/// The files of the data directory or backup at `path`, which may be on read-only storage.
+pub fn open_for_reading(path: &Path) -> anyhow::Result<Arc<dyn Disk>> {
+    Ok(Arc::new(ReadOnlyDisk(view_committed_update(Arc::new(RealDisk::new(path)))?)))
+}
+
 /// The validator sets that genesis, `checkpoint_file` and the handovers in `data_directory` give.
 pub fn load_sets(
     config: &NodeConfig,
@@ -122,7 +129,7 @@ fn load_trusted_sets(
             .with_context(|| format!("cannot load checkpoint_file {}", path.display()))?,
         None => spec.into(),
     };
-    EpochStore::from_disk(Arc::new(RealDisk::new(data_directory))).load_handovers(&sets)?;
+    EpochStore::from_disk(open_for_reading(data_directory)?).load_handovers(&sets)?;
     Ok(sets)
 }
 

@@ -1,17 +1,19 @@
 //! `slotfin export-balances`: the verified balances of a stopped node, for an audit or a new genesis.
 
-use std::{fmt::Write as _, path::PathBuf, process::ExitCode, sync::Arc};
+use std::{fmt::Write as _, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
 use serde_json::json;
 use slotfin_ledger::FinalizedState;
 use slotfin_node::{load_genesis_state, rebuild_final_state};
-use slotfin_storage::{ChainReader, DataDirectory, RealDisk};
+use slotfin_storage::{ChainReader, DataDirectory};
 use slotfin_types::{AccountKey, SignerSet, directories::create_directories};
 
 use super::{
-    data_options::ChainOptions, output::Output, output_file::write_output_file,
+    data_options::{ChainOptions, open_for_reading},
+    output::Output,
+    output_file::write_output_file,
     verify_data::create_proof_verifier,
 };
 
@@ -90,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn export_balances(Args { output_directory, data, output }: Args) -> anyhow::Result<ExitCode> {
     let (files, spec, sets) = data.load_chain()?;
-    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&files.data_dir)), &spec)?;
+    let directory = DataDirectory::open_existing(open_for_reading(&files.data_dir)?, &spec)?;
     let reader = ChainReader::open_read_only(&directory)?;
     let (tip, is_proof_valid) =
         (reader.get_tip(), create_proof_verifier(sets.clone(), &files.data_dir)?);

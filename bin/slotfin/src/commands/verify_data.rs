@@ -4,17 +4,16 @@ use std::{
     io::{self, Write as _},
     path::Path,
     process::ExitCode,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use slotfin_crypto::{EpochKeys, ValidatorKeys};
 use slotfin_storage::{
-    CertifiedCheckpoint, DataDirectory, EpochStore, RealDisk, VerificationReport, verify_directory,
+    CertifiedCheckpoint, DataDirectory, EpochStore, VerificationReport, verify_directory,
 };
 use slotfin_types::{ChangeVerifier as _, Height, ValidatorSets};
 
-use super::data_options::{DataOptions, load_sets};
+use super::data_options::{DataOptions, load_sets, open_for_reading};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -31,7 +30,7 @@ pub struct Args {
 /// Verifies the directory and prints the report.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (config, spec) = args.data.load_config()?;
-    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
+    let directory = DataDirectory::open_existing(open_for_reading(&config.data_dir)?, &spec)?;
     let sets = load_sets(&config, &spec, &config.data_dir)?;
     let is_proof_valid = create_proof_verifier(sets, &config.data_dir)?;
     let report = verify_directory(
@@ -55,7 +54,7 @@ pub fn create_proof_verifier(
 ) -> anyhow::Result<impl Fn(&CertifiedCheckpoint) -> bool> {
     let keys =
         EpochKeys::new(sets.clone(), ValidatorKeys::from_trusted_genesis(&sets.get_latest())?);
-    let store = EpochStore::from_disk(Arc::new(RealDisk::new(data_directory)));
+    let store = EpochStore::from_disk(open_for_reading(data_directory)?);
     Ok(move |proof: &CertifiedCheckpoint| {
         // A running node may have entered an epoch since `sets` were loaded.
         (sets.get_for_round(proof.checkpoint.round).is_some()

@@ -64,10 +64,6 @@ impl KeyTable {
         Ok(Self(file))
     }
 
-    pub(crate) fn get_path(&self) -> &std::path::Path {
-        self.0.get_path()
-    }
-
     /// The number of whole entries, intact or not.
     pub(crate) fn count_entries(&self) -> Result<u32> {
         Ok((self.0.get_length()? / ENTRY_BYTES as u64).try_into().unwrap_or(u32::MAX))

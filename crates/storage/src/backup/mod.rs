@@ -43,7 +43,10 @@ use crate::{
     watermarks::WATERMARKS_NAME,
 };
 pub use update::update_backup;
-use {key_tables::copy_key_tables, update::EarlierBackup};
+use {
+    key_tables::{CopiedKeys, copy_key_tables},
+    update::EarlierBackup,
+};
 
 /// Tells whether a finality proof has valid signatures.
 type ProofCheck<'a> = &'a dyn Fn(&CertifiedCheckpoint) -> bool;
@@ -325,7 +328,7 @@ fn copy_contents(
     Capture { mut values, history, mut files, mut omissions }: Capture,
     earlier: &EarlierBackup,
     report_progress: CopyProgress,
-) -> Result<Omissions> {
+) -> Result<(Omissions, CopiedKeys)> {
     NodeRecord::for_copy(Some(owner)).write_file(destination)?;
     // With this file and no marker, the directory is refused instead of initialized.
     DoubleBuffer::<Vec<u8>>::open(destination, WATERMARKS_NAME)?;
@@ -363,7 +366,8 @@ fn copy_contents(
         let path = block_file::format_staged_path(root);
         copy_block(block, read_proof(block, &mut omissions)?, destination, &path)?;
     }
-    let key_count = copy_key_tables(source, read_key_count(source)?, destination, &mut omissions)?;
+    let (source_count, backup) = (read_key_count(source)?, earlier.disk.as_deref());
+    let keys = copy_key_tables(source, source_count, destination, backup, &mut omissions)?;
     for (name, value) in &values {
         let (mut buffer, _) = DoubleBuffer::open(destination, name)?;
         // The commit record has the only proof of the tip, so both files get it.
@@ -371,8 +375,8 @@ fn copy_contents(
         (0..copy_count).try_for_each(|_| buffer.save_value(value))?;
     }
     subdirectories.iter().try_for_each(|path| destination.sync_directory(path))?;
-    write_manifest(destination, unlinked_paths, key_count)?;
-    Ok(omissions)
+    write_manifest(destination, unlinked_paths, keys.key_count)?;
+    Ok((omissions, keys))
 }
 
 /// Checks `source`, and returns the owner to record for `node` with the changing parts.
@@ -382,10 +386,6 @@ fn capture_source(
     node: Option<NodeIndex>,
 ) -> Result<(NodeIndex, Capture)> {
     read_format_version(source, spec.chain_id)?;
-    if update_disk::has_committed_update(source)? {
-        let _lock = source.acquire_lock()?;
-        update_disk::apply_update(source)?;
-    }
     check_manifest(source, read_format_version(source, spec.chain_id)?)?;
     let record = open_if_present(source, NODE_RECORD_NAME)?;
     let record: NodeRecord =
@@ -450,6 +450,7 @@ pub fn create_backup(
 
 /// Copies the data directory `source` of `node` (`None` for an observer) to the empty or absent
 /// `destination`, and verifies the copy as [`verify_directory`] does. `source` may be in use.
+/// A backup is passed as [`update_disk::view_committed_update`] shows it.
 ///
 /// The copy has the `data_loss` flag. It gets its marker file last, so no node starts on an
 /// interrupted or defective one.
@@ -480,7 +481,7 @@ fn write_copy(
         return Err(StorageError::Refused { path: destination.resolve_path(""), reason });
     }
     let earlier = EarlierBackup::default();
-    let omissions =
+    let (omissions, _) =
         copy_contents(source, &*destination, owner, capture, &earlier, report_progress)?;
     let report = verify_directory(&copy, is_proof_valid, report_progress)?;
     let report = complete_report(&*destination, report, omissions)?;

@@ -1,9 +1,9 @@
-//! Brings an earlier backup up to date. It copies and verifies only what that backup lacks, and keeps
-//! every block of it, also those that the node has pruned since.
+//! Brings an earlier backup up to date. It copies and verifies what that backup lacks, and keeps
+//! every block of it whose checksums are right, also those that the node has pruned since.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use slotfin_types::{ChainSpec, Height, NodeIndex};
+use slotfin_types::{BlockHeader, ChainSpec, Height, NodeIndex};
 
 use super::{
     Capture, CopyProgress, ProofCheck, capture_source, check_replay_gap, complete_report,
@@ -32,26 +32,58 @@ const COMPARED_BYTES: usize = 8 << 20;
 /// What an update takes over from the earlier backup. It is empty for a first copy.
 #[derive(Default)]
 pub(super) struct EarlierBackup {
+    pub disk: Option<Arc<dyn Disk>>,
     history: Option<History>,
     gap_parents: GapParents,
     /// The heights whose files stay as they are.
     pub kept_ranges: HeightRanges,
     pub kept_paths: BTreeSet<String>,
+    /// The defect of each block that is not kept because it is damaged.
+    block_defects: Vec<String>,
+}
+
+/// The header of the block at `height`, if all checksums of its file are right.
+fn verify_block_checksums(backup: &dyn Disk, height: Height) -> Result<BlockHeader> {
+    let file = BlockFile::open_finalized(backup, height, OpenMode::Read)?;
+    file.verify_body()?;
+    file.verify_trailing_records().map(|()| file.summary.header)
+}
+
+/// The runs of linked blocks of `backup` with right checksums, and the defects of its other blocks.
+fn find_intact_ranges(
+    backup: &dyn Disk,
+    history: &History,
+    report_progress: CopyProgress,
+) -> Result<(HeightRanges, Vec<String>)> {
+    let (mut ranges, mut defects, mut expected_root) = (HeightRanges::new(), Vec::new(), None);
+    for height in history.list_stored_ranges().into_iter().flatten().rev().map(Height) {
+        report_progress(height);
+        match verify_block_checksums(backup, height) {
+            Ok(header) => {
+                let child_range = ranges.pop_if(|range| {
+                    *range.start() == height.0 + 1 && expected_root == Some(header.compute_root())
+                });
+                ranges.push(height.0..=child_range.map_or(height.0, |range| *range.end()));
+                expected_root = Some(header.parent_root);
+            }
+            Err(error) if error.is_data_loss() => defects.push(error.to_string()),
+            Err(error) => return Err(error),
+        }
+    }
+    ranges.reverse();
+    Ok((ranges, defects))
 }
 
 impl EarlierBackup {
-    fn read(backup: &dyn Disk, history: History, capture: &Capture) -> Result<Self> {
-        let mut kept_ranges = HeightRanges::new();
-        for range in history.list_stored_ranges() {
-            // A block whose file was deleted is copied again.
-            for height in block_file::list_file_heights(
-                backup,
-                Height(*range.start())..=Height(*range.end()),
-            )? {
-                let previous = kept_ranges.pop_if(|range| range.end() + 1 == height.0);
-                kept_ranges.push(previous.map_or(height.0, |range| *range.start())..=height.0);
-            }
-        }
+    fn read(
+        disk: Arc<dyn Disk>,
+        history: History,
+        capture: &Capture,
+        report_progress: CopyProgress,
+    ) -> Result<Self> {
+        let backup = &*disk;
+        let (mut kept_ranges, block_defects) =
+            find_intact_ranges(backup, &history, report_progress)?;
         // The file of the earlier tip lacks its proof, which the node's file has by now.
         let tip_height = history.tip.height;
         if capture.history.as_ref().is_some_and(|source| source.check_stored(tip_height).is_ok()) {
@@ -70,7 +102,8 @@ impl EarlierBackup {
         let mut gap_parents: GapParents =
             read_newest_value(backup, GAP_PARENTS_NAME)?.unwrap_or_default();
         gap_parents.push((tip_height, history.tip.compute_root()));
-        Ok(Self { history: Some(history), gap_parents, kept_ranges, kept_paths })
+        let (disk, history) = (Some(disk), Some(history));
+        Ok(Self { disk, history, gap_parents, kept_ranges, kept_paths, block_defects })
     }
 
     /// Adds the kept blocks to `history`, whose other blocks `destination` has by now, and the roots
@@ -184,19 +217,23 @@ pub fn update_backup(
     }
     discard_update(&*backup)?;
     ensure_manifest(&*backup, format_version)?;
-    let earlier = EarlierBackup::read(&*backup, earlier, &capture)?;
+    let earlier = EarlierBackup::read(backup.clone(), earlier, &capture, report_progress)?;
     let update =
         Arc::new(UpdateDisk { backup: backup.clone(), kept_paths: earlier.kept_paths.clone() });
     let write_update = || {
         update.create_directory("")?;
-        let omissions = copy_contents(source, &*update, owner, capture, &earlier, report_progress)?;
+        let (omissions, keys) =
+            copy_contents(source, &*update, owner, capture, &earlier, report_progress)?;
         let directory = locked.with_disk(update.clone());
+        let verified_ranges =
+            if keys.replaces_earlier_keys { &[][..] } else { &earlier.kept_ranges };
         let report =
-            verify_new_files(&directory, &earlier.kept_ranges, is_proof_valid, report_progress)?;
+            verify_new_files(&directory, verified_ranges, is_proof_valid, report_progress)?;
         let report = complete_report(&*backup, report, omissions)?;
         check_replay_gap(source, report.replay_gap_height).map(|()| report)
     };
     let report = write_update().inspect_err(|_| _ = discard_update(&*backup))?;
     create_marker(source, &*update, spec)?;
-    update.commit().map(|()| report)
+    update.commit()?;
+    Ok(VerificationReport { earlier_block_defects: earlier.block_defects, ..report })
 }

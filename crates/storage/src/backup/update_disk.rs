@@ -1,6 +1,6 @@
 //! Changes a backup atomically. An update is written to a subdirectory, and a final empty file commits it.
-//! Whoever opens the backup next moves a committed update into position, so an interruption leaves
-//! the earlier backup or the new one.
+//! Whoever writes to the backup next moves a committed update into position, and a reader sees it
+//! there, so an interruption leaves the earlier backup or the new one.
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
@@ -10,7 +10,7 @@ use crate::{
     backup::COPIED_DIRECTORIES,
     chain::pruned_headers::HEADERS_DIRECTORY,
     conflict::CONFLICT_NAME,
-    data_directory::remove_lower_markers,
+    data_directory::{find_highest_marker, has_marker, remove_lower_markers},
     disk::{list_data_files, open_if_present},
     double_buffer::{list_buffer_names, list_copy_paths},
     manifest::{MANIFEST_NAME, read_manifest},
@@ -27,7 +27,7 @@ fn join_path(directory: &str, name: &str) -> String {
 }
 
 /// The backup as it will be after the update. Writes leave the earlier backup intact: they go to the
-/// subdirectory, except that the key tables grow in place.
+/// subdirectory.
 pub(super) struct UpdateDisk {
     pub backup: Arc<dyn Disk>,
     /// The files of the earlier backup that stay, beside its blocks, headers and key tables.
@@ -36,16 +36,11 @@ pub(super) struct UpdateDisk {
 
 impl UpdateDisk {
     fn map_path(path: &str) -> String {
-        if path.starts_with(KEYS_DIRECTORY) {
-            path.into()
-        } else {
-            join_path(UPDATE_DIRECTORY, path)
-        }
+        join_path(UPDATE_DIRECTORY, path)
     }
 
     fn is_kept(&self, path: &str) -> bool {
-        path.starts_with(BLOCKS_DIRECTORY)
-            || path.starts_with(HEADERS_DIRECTORY)
+        [BLOCKS_DIRECTORY, HEADERS_DIRECTORY, KEYS_DIRECTORY].iter().any(|it| path.starts_with(it))
             || self.kept_paths.contains(path)
     }
 
@@ -109,7 +104,7 @@ fn list_update_files(disk: &dyn Disk) -> Result<Vec<(String, Vec<String>)>> {
     let segments =
         list_names(BLOCKS_DIRECTORY)?.into_iter().map(|name| join_path(BLOCKS_DIRECTORY, &name));
     let subdirectories =
-        COPIED_DIRECTORIES.into_iter().chain([HEADERS_DIRECTORY]).map(String::from);
+        COPIED_DIRECTORIES.into_iter().chain([HEADERS_DIRECTORY, KEYS_DIRECTORY]).map(String::from);
     let directories = Vec::from_iter(subdirectories.chain(segments));
     let mut root_names = list_names("")?;
     root_names.retain(|name| {
@@ -157,9 +152,26 @@ fn remove_replaced_files(disk: &dyn Disk) -> Result<()> {
 }
 
 /// Whether `disk` is a backup with a committed update. One on which a node has run takes none.
-pub(crate) fn has_committed_update(disk: &dyn Disk) -> Result<bool> {
+fn has_committed_update(disk: &dyn Disk) -> Result<bool> {
     Ok(open_if_present(disk, COMMIT_PATH)?.is_some()
         && NodeRecord::read_file(disk)?.is_some_and(|record| record.is_unused_copy()))
+}
+
+/// `disk` as it will be after [`apply_update`], for a reader that cannot write to it.
+pub fn view_committed_update(disk: Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
+    if !has_committed_update(&*disk)? {
+        return Ok(disk);
+    }
+    let mut view = UpdateDisk { backup: disk, kept_paths: BTreeSet::from([MANIFEST_NAME.into()]) };
+    // The manifest also lists the files that an interrupted `apply_update` has moved.
+    for path in read_manifest(&*view.open_file(MANIFEST_NAME, OpenMode::Read)?)?.into_keys() {
+        view.kept_paths.extend(path.strip_suffix(".0").into_iter().flat_map(list_copy_paths));
+        view.kept_paths.insert(path);
+    }
+    if !has_marker(&view)? {
+        view.kept_paths.extend(find_highest_marker(&*view.backup)?);
+    }
+    Ok(Arc::new(view))
 }
 
 /// Completes a committed update, if there is one. The caller holds the lock of `disk`. Idempotent.

@@ -48,7 +48,9 @@ fn create_disks(chain: &[Arc<Block>], heights: [usize; 2]) -> [MemoryDisk; 2] {
 
 fn restore_backup(backup: &MemoryDisk) -> (ChainReader, StoredChain) {
     let restored = MemoryDisk::default();
-    copy_disk(backup, &restored).unwrap();
+    // It fails at any write, as read-only storage does.
+    let source = ChangingDisk { disk: backup.clone(), run_node_step: Mutex::new(|| {}) };
+    copy_disk(&*view_committed_update(Arc::new(source)).unwrap(), &restored).unwrap();
     let (store, stored) = open_store(&restored);
     (store.get_reader(), stored)
 }
@@ -235,7 +237,7 @@ fn a_refused_update_changes_nothing() {
     ["account-keys/0.keys", "account-keys/1.keys"]
         .iter()
         .for_each(|path| copy_file(&foreign_disk, &damaged_disk, path));
-    assert_refused(&damaged_disk, &backup, "of another history");
+    assert_refused(&damaged_disk, &backup, "account-keys/ lacks keys");
 }
 
 #[test]
@@ -276,4 +278,104 @@ fn an_update_never_replaces_a_backup_that_has_the_state_by_one_that_lacks_it() {
     assert_refused(&disk);
     advance_node(&disk, &chain, 256);
     assert_eq!(update_disk(&disk, &backup).unwrap().missing_ranges.len(), 2);
+}
+
+#[test]
+fn an_update_succeeds_at_every_point_of_a_commit() {
+    let chain = make_chain(1, 12, 2);
+    let [earlier_disk, earlier_backup] = create_disks(&chain, [3, 6]);
+    for operation_count in 0.. {
+        let (disk, backup) = (earlier_disk.copy_deep(), earlier_backup.copy_deep());
+        let mut store = open_store(&disk).0;
+        disk.fail_after(operation_count);
+        let is_complete = store.finalize(&certify_block(&chain[9], 2), &chain[7..=9]).is_ok();
+        disk.fail_after(u64::MAX);
+        let height = update_disk(&disk, &backup).unwrap().finalized_height.0 as usize;
+        assert_blocks_served(&restore_backup(&backup).0, &chain[..=height]);
+        if is_complete {
+            break;
+        }
+    }
+}
+
+/// The accounts of [`TestAccounts`], with other keys from `ACCOUNT_COUNT` on.
+struct RecreatedAccounts;
+
+impl AccountSource for RecreatedAccounts {
+    fn get_extent(&self) -> (Height, u32) {
+        (Height(0), ACCOUNT_COUNT + 2)
+    }
+
+    fn find_indexes(&self, keys: &[&AccountKey]) -> Vec<Option<u32>> {
+        TestAccounts::default().find_indexes(keys)
+    }
+
+    fn find_keys(&self, indexes: &[u32]) -> Vec<Option<AccountKey>> {
+        let offset = |index: u32| if index < ACCOUNT_COUNT { 0 } else { 1_000 };
+        indexes.iter().map(|index| Some(derive_account(index + offset(*index)))).collect()
+    }
+}
+
+#[test]
+fn an_update_follows_a_node_that_overwrites_the_keys_of_reversed_accounts() {
+    let (disk, earlier_backup, chain) =
+        (MemoryDisk::default(), MemoryDisk::default(), make_chain(1, 8, 2));
+    let directory = open_directory(&disk).unwrap();
+    let mut store = ChainStore::open(&directory).unwrap().0;
+    finalize_each(&mut store, &chain[1..=4]);
+    let reversed = TestAccounts { count: ACCOUNT_COUNT + 5, ..TestAccounts::default() };
+    directory.set_account_source(Arc::new(reversed));
+    directory.update_account_keys().unwrap();
+    copy_disk(&disk, &earlier_backup).unwrap();
+    directory.set_account_source(Arc::new(RecreatedAccounts));
+    directory.update_account_keys().unwrap();
+    finalize_each(&mut store, &chain[5..]);
+    let full_backup = MemoryDisk::default();
+    copy_disk(&disk, &full_backup).unwrap();
+    assert!(read_files(&earlier_backup)[0] != read_files(&full_backup)[0], "the keys are equal");
+    for operation_count in 0.. {
+        let backup = earlier_backup.copy_deep();
+        backup.fail_after(operation_count);
+        let is_complete = update_disk(&disk, &backup).is_ok();
+        backup.lose_power(operation_count);
+        assert_blocks_served(&restore_backup(&backup).0, &chain[..=4]);
+        update_disk(&disk, &backup).unwrap();
+        assert!(read_files(&backup) == read_files(&full_backup));
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[test]
+fn an_update_replaces_a_damaged_earlier_block_or_fails() {
+    let chain = make_chain(1, 12, 2);
+    let ([disk, earlier_backup], path) = (create_disks(&chain, [7, 10]), format_block_path(4));
+    let bytes = read_files(&earlier_backup).into_iter().find(|file| file.0 == path).unwrap().1;
+    for (offset, byte) in bytes.iter().enumerate().step_by(29) {
+        let backup = earlier_backup.copy_deep();
+        let file = backup.open_file(&path, OpenMode::Update).unwrap();
+        file.write_at(offset as u64, &[byte ^ 1]).unwrap();
+        let defects = update_disk(&disk, &backup).unwrap().earlier_block_defects;
+        assert_blocks_served(&restore_backup(&backup).0, &chain[..=10]);
+        assert!(defects.concat().contains(&path), "{offset}: {defects:?}");
+    }
+    // The file of another chain has right checksums.
+    copy_file(&create_disks(&make_chain(2, 12, 2), [7, 10])[1], &earlier_backup, &path);
+    let message = update_disk(&disk, &earlier_backup).unwrap_err().to_string();
+    assert!(message.contains(&path), "{message}");
+}
+
+#[test]
+fn a_damaged_earlier_block_that_the_node_has_pruned_becomes_a_reported_gap() {
+    let chain = make_chain(1, 261, 1);
+    let [disk, backup] = create_disks(&chain, [20, 255]);
+    open_store(&disk).0.prune_below(Height(15)).unwrap();
+    backup.open_file(&format_block_path(10), OpenMode::Update).unwrap().set_length(200).unwrap();
+    let report = update_disk(&disk, &backup).unwrap();
+    let ranges = report.missing_ranges.iter().map(|range| (range.first.0, range.last.0));
+    assert_eq!(Vec::from_iter(ranges), [(10, 10)]);
+    let reader = restore_backup(&backup).0;
+    assert_blocks_served(&reader, &chain[..=9]);
+    assert_blocks_served(&reader, &chain[11..=255]);
 }
