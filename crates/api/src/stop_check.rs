@@ -1,10 +1,10 @@
 //! Decides whether the network finalizes without this node. One node's live stake does not show
 //! that: its peers may have no sessions with each other.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use slotfin_types::{
-    Bitfield, MAX_CLOCK_SKEW_MS, NodeIndex,
+    ApprovedChange, Bitfield, ChainSpec, MAX_CLOCK_SKEW_MS, NodeIndex,
     api::ErrorCode,
     session_graph::{SessionGraph, format_nodes, format_unconnected_pairs, has_signing_quorum},
 };
@@ -56,7 +56,9 @@ async fn query_peers(backend: &dyn Backend, deadline: Instant) -> ApiResult<()> 
     while let Ok(Some((peer, nodes))) = timeout_at(deadline, answers.recv()).await {
         sessions.insert(peer, nodes);
     }
+    let (spec, pending) = read_sets(backend);
     let (mut graph, mut live_nodes) = (SessionGraph::new(), Bitfield::default());
+    let joining_nodes = sessions.split_off(&NodeIndex(spec.membership.node_count() as u32));
     for peer in backend.get_peer_reports() {
         // A peer that signs nothing still confirms the clocks of the others, if its own is right.
         let is_counted = peer.is_live || peer.clock_offset_ms.unsigned_abs() <= MAX_CLOCK_SKEW_MS;
@@ -66,10 +68,63 @@ async fn query_peers(backend: &dyn Backend, deadline: Instant) -> ApiResult<()> 
             live_nodes.insert(peer.node.to_usize());
         }
     }
-    match has_signing_quorum(&backend.get_sets().get_latest().membership, &graph, &live_nodes) {
-        true => Ok(()),
-        false => Err(describe_refusal(backend, &graph, &live_nodes)),
+    let is_quorum = |nodes: &Bitfield| spec.membership.is_node_quorum(nodes);
+    if spec.set.get_member(backend.get_node_index()).is_some()
+        && !has_signing_quorum(is_quorum, &graph, &live_nodes)
+    {
+        return Err(describe_refusal(backend, &graph, &live_nodes));
     }
+    // It can take effect before the proposers notice the stop.
+    let Some(accepted) = pending.filter(|pending| pending.is_accepted) else { return Ok(()) };
+    add_joining_nodes(&mut graph, &mut live_nodes, joining_nodes);
+    match has_signing_quorum(|nodes| accepted.next_quorum.is_met_by(nodes), &graph, &live_nodes) {
+        true => Ok(()),
+        false => Err(describe_next_refusal(backend, &accepted, &live_nodes)),
+    }
+}
+
+/// The current epoch, and its pending change if the next set has this node.
+fn read_sets(backend: &dyn Backend) -> (Arc<ChainSpec>, Option<Arc<ApprovedChange>>) {
+    // The epoch is read last, so a handover between the two reads hides no set.
+    let (pending, spec) = (backend.get_pending_change(), backend.get_sets().get_latest());
+    let pending = pending.filter(|pending| {
+        pending.signed.change.epoch == spec.epoch
+            && pending.next_set.get_member(backend.get_node_index()).is_some()
+    });
+    (spec, pending)
+}
+
+/// Answers list only members. The acceptances vouch for the sessions between joining nodes.
+fn add_joining_nodes(
+    graph: &mut SessionGraph,
+    live_nodes: &mut Bitfield,
+    answers: BTreeMap<NodeIndex, Bitfield>,
+) {
+    let joining_nodes: Bitfield = answers.keys().map(|node| node.to_usize()).collect();
+    graph.values_mut().for_each(|peers| peers.insert_all(&joining_nodes));
+    live_nodes.insert_all(&joining_nodes);
+    for (node, mut peers) in answers {
+        peers.insert_all(&joining_nodes);
+        graph.insert(node.to_usize(), peers);
+    }
+}
+
+fn describe_next_refusal(
+    backend: &dyn Backend,
+    accepted: &ApprovedChange,
+    live_nodes: &Bitfield,
+) -> ApiError {
+    let voters = live_nodes.intersection(accepted.next_quorum.get_voters());
+    let absent_nodes = (accepted.next_set.iter_members().map(|(node, _)| node))
+        .filter(|node| *node != backend.get_node_index() && !voters.contains(node.to_usize()));
+    let message = format!(
+        "the accepted change {} may take effect at any time, and its set would have no connected \
+         quorum without this node; its nodes that are silent, not live, or have not accepted their \
+         new keys: {}. Ask again once it is in effect, or replace it with `slotfin change propose`",
+        accepted.id,
+        format_nodes(absent_nodes.map(|node| node.to_string())),
+    );
+    ApiError::new(ErrorCode::NoFinality, message)
 }
 
 /// The nodes notice a peer's return only with their next probes, when its `/health` may already be
@@ -95,7 +150,9 @@ impl StopChecker {
             let message = "a change has removed the node, and it is still handing over its payments and blocks";
             return Err(ApiError::new(ErrorCode::Syncing, message.into()));
         }
-        if backend.get_sets().get_latest().set.get_member(backend.get_node_index()).is_none() {
+        // A joining node learns of the last acceptances from the query at the latest.
+        let (spec, pending) = read_sets(backend);
+        if spec.set.get_member(backend.get_node_index()).is_none() && pending.is_none() {
             return Ok(());
         }
         let slot_duration = Duration::from_millis(backend.get_spec().clock.timing.slot_ms());

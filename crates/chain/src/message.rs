@@ -147,11 +147,26 @@ impl Request {
 }
 
 /// Of two approved changes, the one with the higher rank is pending.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct ChangeRank {
     is_accepted: bool,
     expiry_slot: Slot,
     pub id: Hash,
+}
+
+/// Acceptances rank only the copies of one change. Only the pending change can be accepted, so an
+/// accepted one that outranked its approved successors could not be replaced.
+impl Ord for ChangeRank {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let get_key = |rank: &Self| (rank.expiry_slot, rank.id, rank.is_accepted);
+        get_key(self).cmp(&get_key(other))
+    }
+}
+
+impl PartialOrd for ChangeRank {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl From<&ApprovedChange> for ChangeRank {

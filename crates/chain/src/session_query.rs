@@ -1,10 +1,10 @@
 //! Asks the members which nodes they reach, so that a node can tell whether it may stop. In statuses,
 //! every change of a session would be broadcast.
 
-use slotfin_types::{Bitfield, NodeIndex, Topic};
+use slotfin_types::{ApprovedChange, Bitfield, NodeIndex, Topic};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::{context::Context, message::Message};
+use crate::{context::Context, epoch_sync::EpochSync, message::Message};
 
 /// Receives a member and the members that it reaches, once for each answer.
 pub type SessionSender = UnboundedSender<(NodeIndex, Bitfield)>;
@@ -14,6 +14,8 @@ pub type SessionSender = UnboundedSender<(NodeIndex, Bitfield)>;
 pub(crate) struct SessionQuery {
     id: u64,
     awaited_nodes: Bitfield,
+    /// The answers that `sender` has not been given.
+    answers: Vec<(NodeIndex, Bitfield)>,
     /// Dropped after the last answer.
     sender: Option<SessionSender>,
 }
@@ -31,8 +33,20 @@ pub(crate) fn answer_query(context: &mut Context, peer: NodeIndex, id: u64) {
 }
 
 impl SessionQuery {
-    pub fn start_query(&mut self, context: &mut Context, sender: SessionSender) {
+    /// Also asks the joining nodes of the `pending` change.
+    pub fn start_query(
+        &mut self,
+        context: &mut Context,
+        pending: Option<&ApprovedChange>,
+        sender: SessionSender,
+    ) {
         (self.id, self.awaited_nodes) = (self.id + 1, list_reachable_members(context));
+        if let Some(pending) = pending {
+            let is_next_member = |peer: &NodeIndex| pending.next_set.get_member(*peer).is_some();
+            let peers = context.peers.iter_reachable().filter(is_next_member);
+            self.awaited_nodes.insert_all(&peers.map(NodeIndex::to_usize).collect());
+        }
+        self.answers.clear();
         self.sender = (!self.awaited_nodes.is_empty()).then_some(sender);
         for index in self.awaited_nodes.iter() {
             let query = Message::SessionQuery(self.id);
@@ -42,14 +56,24 @@ impl SessionQuery {
 
     /// Ignores an answer to an earlier query, a repeated one, and one that names an unknown node.
     pub fn handle_answer(&mut self, context: &Context, peer: NodeIndex, id: u64, nodes: Bitfield) {
-        if id != self.id
-            || !self.awaited_nodes.contains(peer.to_usize())
-            || !nodes.fits_within(context.spec.membership.node_count())
+        if id == self.id
+            && self.awaited_nodes.contains(peer.to_usize())
+            && nodes.fits_within(context.spec.membership.node_count())
         {
-            return;
+            self.awaited_nodes.remove(peer.to_usize());
+            self.answers.push((peer, nodes));
         }
-        self.awaited_nodes.remove(peer.to_usize());
-        self.sender
-            .take_if(|sender| sender.send((peer, nodes)).is_err() || self.awaited_nodes.is_empty());
+    }
+
+    /// Passes on the answers of the peers that announce no change or epoch which this node lacks.
+    /// A peer announces those before it answers, so the receiver judges by the sets that it knew.
+    pub fn deliver_answers(&mut self, epoch_sync: &EpochSync) {
+        let Some(sender) = &self.sender else { return self.answers.clear() };
+        let mut answers = self.answers.extract_if(.., |(peer, _)| !epoch_sync.has_claim(*peer));
+        let is_closed = answers.any(|answer| sender.send(answer).is_err());
+        drop(answers);
+        if is_closed || self.awaited_nodes.is_empty() && self.answers.is_empty() {
+            self.sender = None;
+        }
     }
 }

@@ -311,6 +311,17 @@ pub struct SignedChange {
 }
 
 impl SignedChange {
+    /// The nodes that have accepted. The caller has checked that they are members.
+    pub fn list_accepting_nodes(&self) -> crate::Bitfield {
+        self.acceptances.iter().map(|acceptance| acceptance.node.to_usize()).collect()
+    }
+
+    /// Whether a node has accepted in this copy of the change, but not in `known`.
+    pub fn has_acceptances_beyond(&self, known: &Self) -> bool {
+        let find_node = |node| known.acceptances.binary_search_by_key(&node, |entry| entry.node);
+        self.acceptances.iter().any(|acceptance| find_node(acceptance.node).is_err())
+    }
+
     /// Checks that the approvers hold two thirds of the stake of `current`. Such a change admits
     /// its joining nodes as observers.
     pub fn check_approving_stake(&self, current: &ValidatorSet) -> Result<(), ChangeError> {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Certificate, ChainSpec, ChangeError, Handover, HandoverError, Hash, SignedChange, ValidatorSet,
+    Certificate, ChainSpec, ChangeError, Handover, HandoverError, Hash, NextQuorum, SignedChange,
+    ValidatorSet,
 };
 
 /// Where proofs of possession are checked. Ten thousand take seconds of CPU time.
@@ -27,6 +28,20 @@ pub struct ApprovedChange {
     pub next_set: ValidatorSet,
     /// Whether it has enough acceptances for a block to hold it.
     pub is_accepted: bool,
+    /// Which nodes would be a quorum of `next_set`.
+    pub next_quorum: NextQuorum,
+}
+
+impl ApprovedChange {
+    /// This change with the acceptances of `other` too, which has its id and the epoch of `spec`.
+    pub fn merge_acceptances(self, other: &Self, spec: &ChainSpec) -> Self {
+        let mut signed = Arc::unwrap_or_clone(self.signed);
+        signed.acceptances.extend(&other.signed.acceptances);
+        signed.acceptances.sort_by_key(|acceptance| acceptance.node);
+        signed.acceptances.dedup_by_key(|acceptance| acceptance.node);
+        let next_quorum = NextQuorum::for_change(&signed, &spec.set, &self.next_set);
+        Self { signed: Arc::new(signed), next_quorum, ..self }
+    }
 }
 
 /// Checks signatures of any known epoch: BLS and Ed25519 in a node, checksums in the simulator.
@@ -59,7 +74,9 @@ pub trait ChangeVerifier: Send + Sync {
             result => result.map(|()| true)?,
         };
         self.verify_change_signatures(&signed, &spec.set, &next_set, parallelism)?;
-        Ok(ApprovedChange { id: signed.change.compute_id(), signed, next_set, is_accepted })
+        let (id, next_quorum) =
+            (signed.change.compute_id(), NextQuorum::for_change(&signed, &spec.set, &next_set));
+        Ok(ApprovedChange { id, signed, next_set, is_accepted, next_quorum })
     }
 
     /// Checks that `handover` ends the epoch of `spec`, and returns the spec of the next one.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Bitfield, Membership};
+use crate::Bitfield;
 
 /// Each node, with the nodes that it reaches.
 pub type SessionGraph = BTreeMap<usize, Bitfield>;
@@ -12,7 +12,7 @@ const MAX_NAMED_NODES: usize = 16;
 
 /// Those of `nodes` that have a quorum with their sessions inside `peers`. Both are in `graph`.
 fn select_connected_nodes(
-    membership: &Membership,
+    is_quorum: &impl Fn(&Bitfield) -> bool,
     graph: &SessionGraph,
     nodes: &Bitfield,
     peers: &Bitfield,
@@ -21,8 +21,7 @@ fn select_connected_nodes(
         let is_connected = |peer: &usize| {
             peer == node || (graph[node].contains(*peer) && graph[peer].contains(*node))
         };
-        let connected = peers.iter().filter(is_connected).collect();
-        membership.is_quorum(membership.sum_node_stake(&connected))
+        is_quorum(&peers.iter().filter(is_connected).collect())
     };
     nodes.iter().filter(has_quorum).collect()
 }
@@ -30,22 +29,24 @@ fn select_connected_nodes(
 /// Whether a quorum of the running nodes in `graph` goes on signing. A live node opens slots while a
 /// quorum answers its probes (R9), and signs while it reaches a quorum that opens slots (L2).
 pub fn has_signing_quorum(
-    membership: &Membership,
+    is_quorum: impl Fn(&Bitfield) -> bool,
     graph: &SessionGraph,
     live_nodes: &Bitfield,
 ) -> bool {
     let running: Bitfield = graph.keys().copied().collect();
     let live = running.iter().filter(|node| live_nodes.contains(*node)).collect();
-    let opening = select_connected_nodes(membership, graph, &live, &running);
-    let signing = select_connected_nodes(membership, graph, &opening, &opening);
-    membership.is_quorum(membership.sum_node_stake(&signing))
+    let opening = select_connected_nodes(&is_quorum, graph, &live, &running);
+    is_quorum(&select_connected_nodes(&is_quorum, graph, &opening, &opening))
 }
 
 /// The largest set of nodes in `graph` of which each, with its sessions inside the set, has a quorum.
-pub fn find_connected_quorum(membership: &Membership, graph: &SessionGraph) -> Bitfield {
+pub fn find_connected_quorum(
+    is_quorum: impl Fn(&Bitfield) -> bool,
+    graph: &SessionGraph,
+) -> Bitfield {
     let mut nodes: Bitfield = graph.keys().copied().collect();
     loop {
-        let remaining = select_connected_nodes(membership, graph, &nodes, &nodes);
+        let remaining = select_connected_nodes(&is_quorum, graph, &nodes, &nodes);
         if remaining == nodes {
             return nodes;
         }
@@ -116,7 +117,9 @@ mod tests {
                     expected.insert_all(&subset.into_iter().collect());
                 }
             }
-            assert_eq!(find_connected_quorum(&spec.membership, &graph), expected, "seed {seed}");
+            let actual =
+                find_connected_quorum(|nodes| spec.membership.is_node_quorum(nodes), &graph);
+            assert_eq!(actual, expected, "seed {seed}");
             let has_live_quorum = is_quorum(graph.keys().map(|node| stakes[*node]).sum());
             positive_count += u32::from(!expected.is_empty());
             misjudged_count += u32::from(has_live_quorum && expected.is_empty());

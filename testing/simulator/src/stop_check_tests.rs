@@ -25,7 +25,8 @@ fn check_stop(cluster: &Cluster) -> bool {
     };
     let list_sessions = |node| (node, list_peers(node, |peer| peer.is_reachable));
     let graph = list_sessions(0).1.iter().map(list_sessions).collect();
-    has_signing_quorum(&cluster.spec.membership, &graph, &list_peers(0, |peer| peer.is_live))
+    let is_quorum = |nodes: &Bitfield| cluster.spec.membership.is_node_quorum(nodes);
+    has_signing_quorum(is_quorum, &graph, &list_peers(0, |peer| peer.is_live))
 }
 
 /// Whether the check lets node 0 stop, and whether the others then finalize.

@@ -316,6 +316,28 @@ fn joiners_without_a_session_with_each_other_cannot_accept() {
     expect_success(&network, &acceptance);
 }
 
+#[test]
+fn the_documented_steps_replace_a_deferred_change() {
+    let network = create_network(2);
+    let mut nodes = network.start_ready_nodes(2);
+    submit_change(&network, &nodes[0], "--stake 1=1000 --expires-in-hours 696");
+    for (index, node) in nodes.iter().enumerate() {
+        let address = &node.api_address;
+        let command = format!("accept change.json --genesis genesis.json --key {index}.key");
+        expect_success(&network, &format!("change {command} --node {address}"));
+    }
+    nodes.truncate(1);
+    let get_pending_change =
+        || nodes[0].send_request("/v1/validators", None)["pending_change"].take();
+    wait_for_blocks(&nodes[0], 2);
+    expect_success(&network, &format!("change submit change.json --node {}", nodes[0].api_address));
+    wait_for_blocks(&nodes[0], 3);
+    assert_eq!(get_pending_change()["is_accepted"], true);
+
+    finalize_change(&network, &nodes[0], "--remove 1");
+    assert_eq!(nodes[0].send_request("/v1/validators", None)["current_set"]["total_stake"], "100");
+}
+
 /// No list names a joiner, or the new address of the one that replaces its keys.
 #[test]
 fn joining_and_rotated_nodes_connect_by_their_records() {

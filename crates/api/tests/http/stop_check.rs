@@ -3,7 +3,9 @@
 use futures_util::future::join_all;
 use slotfin_replica::PeerReport;
 use slotfin_types::{
-    Genesis, NodeIndex, Round,
+    Certificate, Change, ChangeError, ChangeVerifier, Genesis, Name, NodeIdentity, NodeIndex,
+    NodeSignature, NodeUpdate, OperatorKey, Parallelism, Round, SignedChange, ValidatorEntry,
+    ValidatorSet,
     api::{ErrorCode, SyncProgress},
 };
 
@@ -64,4 +66,79 @@ async fn missing_history_fails_the_health_check_but_forbids_no_stop() {
     });
     assert_eq!(server.get("/health").await.status(), 503);
     assert_eq!(server.get("/health/stop").await.status(), 200);
+}
+
+struct TrustingVerifier;
+
+impl ChangeVerifier for TrustingVerifier {
+    fn verify_certificate(&self, _: &Certificate) -> bool {
+        true
+    }
+
+    fn verify_change_signatures(
+        &self,
+        _: &SignedChange,
+        _: &ValidatorSet,
+        _: &ValidatorSet,
+        _: Parallelism,
+    ) -> Result<(), ChangeError> {
+        Ok(())
+    }
+}
+
+/// Makes `change` pending, with the acceptances of `accepting_nodes`.
+fn set_pending_change(server: &TestServer, change: Change, accepting_nodes: &[u32]) {
+    let list_signatures = |nodes: &[u32]| {
+        let sign_change = |node| NodeSignature { node, signature: Default::default() };
+        nodes.iter().copied().map(NodeIndex).map(sign_change).collect()
+    };
+    let signed = SignedChange {
+        change: Change { chain_id: server.node.spec.chain_id, ..change },
+        approvals: list_signatures(&[0, 1, 2]),
+        acceptances: list_signatures(accepting_nodes),
+    };
+    let verified = TrustingVerifier.verify_change(
+        &server.node.spec,
+        signed.into(),
+        Parallelism::CallingThread,
+    );
+    server.node.state.lock().pending_change = Some(verified.unwrap().into());
+}
+
+#[tokio::test]
+async fn a_node_that_the_set_of_an_accepted_change_needs_may_not_stop() {
+    let server = start_server();
+    let change = Change { removed_nodes: vec![NodeIndex(2)], ..Change::default() };
+    set_pending_change(&server, change.clone(), &[]);
+    assert_eq!(server.get("/health/stop").await.status(), 200);
+    set_pending_change(&server, change, &[0, 1]);
+    let response = server.get("/health/stop").await;
+    assert_error(response, 503, ErrorCode::NoFinality, &["the accepted change"]).await;
+}
+
+#[tokio::test]
+async fn a_joining_node_counts_for_a_stop_if_it_has_accepted_and_answers() {
+    let server = start_server();
+    let mut validator = ValidatorEntry {
+        public_key: Default::default(),
+        proof_of_possession: Default::default(),
+        stake: 1,
+    };
+    validator.public_key.0[0] = 9;
+    let update = NodeUpdate {
+        node: NodeIndex(3),
+        name: Name("east".into()),
+        identity: NodeIdentity([9; 32]),
+        operator_key: OperatorKey([9; 32]),
+        validators: vec![validator],
+    };
+    let change = Change { nodes: vec![update], ..Change::default() };
+    set_pending_change(&server, change.clone(), &[0, 1, 2, 3]);
+    let response = server.get("/health/stop").await;
+    assert_error(response, 503, ErrorCode::NoFinality, &["their new keys: 3."]).await;
+    server.node.state.lock().sessions.push((NodeIndex(3), (0..3).collect()));
+    assert_eq!(server.get("/health/stop").await.status(), 200);
+    set_pending_change(&server, change, &[0, 1, 2]);
+    let response = server.get("/health/stop").await;
+    assert_error(response, 503, ErrorCode::NoFinality, &["their new keys: 3."]).await;
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use slotfin_chain::ChainInput;
+use slotfin_chain::{ChainInput, ChangeRefusal};
 use slotfin_types::{
-    BlockHeader, ChainCommand, Change, Epoch, NodeIndex, NodeSignature, ParameterUpdate,
-    SignedChange, Slot, merkle,
+    ApprovedChange, BlockHeader, ChainCommand, ChainEvent, Change, Epoch, Name, NodeIdentity,
+    NodeIndex, NodeSignature, NodeUpdate, ParameterUpdate, SignedChange, Slot, ValidatorEntry,
+    merkle,
 };
 
 use crate::{
@@ -44,6 +45,132 @@ fn a_proposer_holds_a_change_back_while_the_next_set_has_no_reachable_quorum() {
     assert_eq!(submit_change(&mut cluster, change), Epoch(1));
 }
 
+/// Submits `signed` to node `index`.
+fn submit_signed(
+    cluster: &Cluster,
+    index: usize,
+    signed: SignedChange,
+) -> Result<Arc<ApprovedChange>, ChangeRefusal> {
+    cluster.nodes[index].get_view().get_epochs().submit_change(signed.into(), cluster.get_slot())
+}
+
+/// The epoch of node 0 after it has proposed in at most four slots.
+fn propose_blocks(cluster: &mut Cluster) -> Epoch {
+    let sets = cluster.nodes[0].get_view().get_epochs().get_sets().clone();
+    for _ in 0..4 {
+        if sets.get_latest().epoch == Epoch(0) {
+            cluster.finalize_slot(0, 0);
+        }
+    }
+    sets.get_latest().epoch
+}
+
+/// A change that gives node 3 a new identity or new validator keys, signed by all nodes.
+fn sign_rotation(cluster: &Cluster, has_new_identity: bool) -> SignedChange {
+    let (node, set) = (NodeIndex(3), &cluster.spec.set);
+    let member = set.get_member(node).unwrap();
+    let validators = set.validators.iter().filter(|validator| validator.node == node);
+    let validators = validators.map(|validator| {
+        let mut public_key = validator.public_key;
+        public_key.0[40] ^= u8::from(!has_new_identity);
+        ValidatorEntry {
+            public_key,
+            proof_of_possession: Default::default(),
+            stake: validator.stake,
+        }
+    });
+    let update = NodeUpdate {
+        node,
+        name: Name(member.name.clone()),
+        identity: if has_new_identity { NodeIdentity([7; 32]) } else { member.identity },
+        operator_key: member.operator_key,
+        validators: validators.collect(),
+    };
+    Arc::unwrap_or_clone(sign_change(cluster, Change { nodes: vec![update], ..Change::default() }))
+}
+
+/// Node 2 has crashed, so the next set needs node 3. Its acceptance reaches only node 1.
+#[test]
+fn a_node_with_new_keys_counts_only_once_it_has_accepted() {
+    for has_new_identity in [true, false] {
+        let mut cluster = Cluster::new(1, 4);
+        cluster.send_command(0, ChainCommand::SetReachablePeers([1, 3].into_iter().collect()));
+        let complete = sign_rotation(&cluster, has_new_identity);
+        let acceptances = complete.acceptances.clone();
+        let first = SignedChange { acceptances: acceptances[..3].into(), ..complete.clone() };
+        submit_signed(&cluster, 0, first).unwrap();
+        assert_eq!(propose_blocks(&mut cluster), Epoch(0));
+
+        let second = SignedChange { acceptances: acceptances[1..].into(), ..complete };
+        assert_eq!(submit_signed(&cluster, 1, second).unwrap().signed.acceptances, acceptances);
+        assert_eq!(propose_blocks(&mut cluster), Epoch(1));
+    }
+}
+
+#[test]
+fn an_approved_change_with_a_later_expiry_ends_a_deferred_one() {
+    let mut cluster = Cluster::new(1, 4);
+    let change = Change { removed_nodes: vec![NodeIndex(1), NodeIndex(2)], ..Change::default() };
+    cluster.send_command(0, ChainCommand::SetReachablePeers((1..3).collect()));
+    assert_eq!(submit_change(&mut cluster, change.clone()), Epoch(0));
+
+    let mut accepted = Arc::unwrap_or_clone(sign_change(&cluster, Change::default()));
+    accepted.change.expiry_slot.0 += 1;
+    let approved = SignedChange { acceptances: Vec::new(), ..accepted.clone() };
+    let id = submit_signed(&cluster, 1, approved).unwrap().id;
+    cluster.run_for(SLOT_MS);
+    // The set of the first change has a quorum now.
+    cluster.send_command(0, ChainCommand::SetReachablePeers((1..4).collect()));
+    assert_eq!(propose_blocks(&mut cluster), Epoch(0));
+    let first = Arc::unwrap_or_clone(sign_change(&cluster, change));
+    let refusal = submit_signed(&cluster, 0, first).unwrap_err();
+    assert!(matches!(refusal, ChangeRefusal::Superseded(pending_id, _) if pending_id == id));
+
+    submit_signed(&cluster, 0, accepted).unwrap();
+    assert_eq!(propose_blocks(&mut cluster), Epoch(1));
+    let spec = cluster.nodes[0].get_view().get_epochs().get_sets().get_latest();
+    assert_eq!(spec.set.iter_members().count(), 4);
+}
+
+#[test]
+fn the_block_of_a_replaced_change_is_imported_and_passed_over() {
+    for is_replaced in [true, false] {
+        let mut cluster = Cluster::new(1, 2);
+        let mut signed = Arc::unwrap_or_clone(sign_change(&cluster, Change::default()));
+        submit_signed(&cluster, 0, signed.clone()).unwrap();
+        let parent_root = cluster.finalize_slot(1, 0).root;
+        cluster.run_for(SLOT_MS - cluster.now % SLOT_MS);
+        let (header, manifest) = cluster.build_block(0, cluster.get_slot(), parent_root);
+        assert_eq!(header.payment_count, 1);
+        if is_replaced {
+            (signed.change.expiry_slot, signed.acceptances) = (Slot(101), Vec::new());
+            submit_signed(&cluster, 1, signed).unwrap();
+        }
+        cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+        cluster.run_for(500);
+        let root = header.compute_root();
+        assert!(cluster.nodes[1].has_imported(root));
+        let is_passed_over = (cluster.nodes[1].events.iter())
+            .any(|event| matches!(event, ChainEvent::BlockOmitsPayments(found) if *found == root));
+        assert_eq!(is_passed_over, is_replaced);
+    }
+}
+
+#[test]
+fn a_session_query_ends_only_once_the_node_has_the_change_that_a_peer_had() {
+    let mut cluster = Cluster::new(1, 2);
+    let signed = Arc::unwrap_or_clone(sign_change(&cluster, Change::default()));
+    submit_signed(&cluster, 1, signed).unwrap();
+    let (sender, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    cluster.pass_input(0, ChainInput::QuerySessions(sender));
+    let has_answer = (0..SLOT_MS).any(|_| {
+        cluster.run_for(1);
+        answers.try_recv().is_ok()
+    });
+    let epochs = cluster.nodes[0].get_view().get_epochs();
+    assert!(has_answer && epochs.get_pending_change(cluster.get_slot()).is_some());
+}
+
 /// Node 1 has accepted the change and answers probes, but holds no block and receives none.
 #[test]
 #[should_panic(expected = "the chain was handed to a set that cannot finalize")]
@@ -60,7 +187,7 @@ fn a_proposed_change_is_imported_only_if_its_set_is_viable() {
     for (value, is_viable) in [(1_000, true), (1, false)] {
         let mut cluster = Cluster::new(3, 2);
         let parent_root = cluster.finalize_slot(0, 0).root;
-        let name = slotfin_types::Name("max_block_payments".into());
+        let name = Name("max_block_payments".into());
         let parameters = vec![ParameterUpdate { name, value }];
         let signed = sign_change(&cluster, Change { parameters, ..Change::default() });
         cluster.run_for(SLOT_MS - cluster.now % SLOT_MS);

@@ -14,7 +14,7 @@ use crate::wire::BatchName;
 
 #[derive(Default)]
 pub(super) struct ChangeDeferral {
-    /// The slot since which the reachable nodes are too few to hold a batch for the next set.
+    /// The slot since which the reachable nodes are no quorum of the next set.
     start_slot: Option<Slot>,
     /// The finalized height of the promise for each batch.
     promises: BTreeMap<BatchName, Height>,
@@ -30,13 +30,11 @@ impl ChangeDeferral {
 impl Pool {
     /// Follows a change of the reachable peers or of the next set.
     pub(super) fn update_deferral(&mut self) {
-        let mut nodes = self.routes.peers().clone();
-        if self.node.to_usize() < self.spec.membership.node_count() {
-            nodes.insert(self.node.to_usize());
-        }
+        let is_required = self.replication.get_next_quorum().is_some_and(|quorum| {
+            quorum.requires_deferral(&self.spec.membership, self.node, self.routes.peers().iter())
+        });
         let start_slot = self.deferral.start_slot.unwrap_or(self.slot);
-        self.deferral.start_slot =
-            self.replication.lacks_only_next_set(&nodes).then_some(start_slot);
+        self.deferral.start_slot = is_required.then_some(start_slot);
     }
 
     /// Promises to defer the change for the granted batch `name`, and returns whether it did. A terminal

@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use slotfin_genesis::{PublicNode, divide_stake};
 use slotfin_types::{
     AccountKey, AccountRole, ChainSpec, Change, Name, NodeIndex, NodeUpdate, ParameterUpdate,
-    SignedChange, Slot, ValidatorEntry,
+    SignedChange, Slot, ValidatorEntry, set_summary::PendingChange,
 };
 
 use super::{
@@ -15,6 +15,8 @@ use super::{
     report::print_change,
 };
 use crate::commands::{client_options::NodeOptions, output::Output, trust_options::TrustOptions};
+
+const DEFAULT_EXPIRY_HOURS: u64 = 72;
 
 /// NODE is a node's name or index. Each flag that describes the change may be repeated.
 #[derive(clap::Args)]
@@ -48,9 +50,11 @@ pub struct Args {
     /// Set the account that freezes and unfreezes, or remove it with `none`
     #[arg(long, value_name = "ADDRESS", value_parser = parse_role_account)]
     compliance: Option<RoleAccount>,
-    /// The time for approval and acceptance: 1 to 696 (29 days)
-    #[arg(long, value_name = "HOURS", default_value_t = 72, value_parser = clap::value_parser!(u64).range(1..=696))]
-    expires_in_hours: u64,
+    /// The time for approval and acceptance: 1 to 696 (29 days) [default: 72]
+    ///
+    /// Only a later expiry replaces a pending change, so the default is extended beyond that change's.
+    #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u64).range(1..=696))]
+    expires_in_hours: Option<u64>,
     /// The file to create
     #[arg(long = "out", value_name = "FILE", default_value = "change.json")]
     output_file: PathBuf,
@@ -161,7 +165,32 @@ impl Args {
         Ok(())
     }
 
-    fn build_change(&self, spec: &ChainSpec, current_slot: Slot) -> anyhow::Result<Change> {
+    /// The expiry with which the change can replace the `pending` one.
+    fn select_expiry_slot(
+        &self,
+        spec: &ChainSpec,
+        current_slot: Slot,
+        pending: Option<PendingChange>,
+    ) -> Slot {
+        let hours = self.expires_in_hours.unwrap_or(DEFAULT_EXPIRY_HOURS);
+        let expiry_slot = current_slot + hours * 3_600_000 / spec.clock.timing.slot_ms();
+        let Some(PendingChange { id, expiry_slot: pending_slot, .. }) = pending else {
+            return expiry_slot;
+        };
+        if self.expires_in_hours.is_some() && expiry_slot < pending_slot {
+            eprintln!(
+                "warning: nodes refuse this change while change {id} is pending, which expires later, \
+                 in slot {pending_slot}; to replace that one, omit --expires-in-hours"
+            );
+            return expiry_slot;
+        }
+        eprintln!(
+            "note: once it is approved and submitted, this change replaces the pending change {id}"
+        );
+        expiry_slot.max(pending_slot + 1)
+    }
+
+    fn build_change(&self, spec: &ChainSpec, expiry_slot: Slot) -> anyhow::Result<Change> {
         let current = list_entries(spec);
         let mut next = current.clone();
         self.apply_flags(&mut next, spec.set.nodes.len() as u32)?;
@@ -182,8 +211,7 @@ impl Args {
         Ok(Change {
             chain_id: spec.chain_id,
             epoch: spec.epoch,
-            expiry_slot: current_slot
-                + self.expires_in_hours * 3_600_000 / spec.clock.timing.slot_ms(),
+            expiry_slot,
             removed_nodes: current
                 .keys()
                 .copied()
@@ -210,7 +238,10 @@ pub fn propose_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
         let (actual, expected) = (status.chain_id, keys.get_sets().get_latest().chain_id);
         ensure!(actual == expected, "the node has chain id {actual}, but --genesis has {expected}");
         follow_handovers(&keys, &client).await?;
-        let change = args.build_change(&keys.get_sets().get_latest(), status.current_slot)?;
+        let (spec, pending) =
+            (keys.get_sets().get_latest(), client.get_validators().await?.pending_change);
+        let change =
+            args.build_change(&spec, args.select_expiry_slot(&spec, status.current_slot, pending))?;
         let verified = VerifiedChange::new(SignedChange { change, ..Default::default() }, &keys)?;
         write_change(path, &verified)?;
         eprintln!("wrote {}", path.display());

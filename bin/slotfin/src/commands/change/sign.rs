@@ -10,7 +10,7 @@ use anyhow::{Context as _, anyhow, bail, ensure};
 use slotfin_client::Client;
 use slotfin_crypto::{IdentityKey, NodeSecrets};
 use slotfin_types::{
-    Change, ChangeSignature, Hash, Membership, NodeIndex, NodeSignature,
+    Change, ChangeSignature, Hash, NextQuorum, NodeIndex, NodeSignature,
     api::{HealthError, StatusResponse},
     set_summary::PendingChange,
 };
@@ -196,12 +196,14 @@ fn check_sessions(
     }
     let (unconnected, connected): (Vec<_>, Vec<_>) =
         next_set.iter_members().partition(|(member, _)| pending.unconnected_nodes.contains(member));
-    let membership = Membership::new(next_set);
-    let stake =
-        membership.sum_node_stake(&connected.iter().map(|(node, _)| node.to_usize()).collect());
+    let connected = connected.iter().map(|(node, _)| node.to_usize()).collect();
+    // Nobody could accept a rotation of all nodes first if only accepting nodes counted here.
+    let quorum = NextQuorum::with_all_members(next_set);
+    let membership = quorum.get_membership();
+    let stake = membership.sum_node_stake(&connected);
     let names = unconnected.iter().map(|(node, member)| format!("{node} {:?}", member.name));
     ensure!(
-        membership.is_quorum(stake),
+        quorum.is_met_by(&connected),
         "node {node} and its sessions have stake {stake} of {} in the next set, less than two \
          thirds: it has no session with nodes {}; start them, and check network.advertise \
          and network.peers on both sides",

@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use serde_json::json;
 use slotfin_client::Client;
 use slotfin_types::{
-    Change, Genesis, Membership, NodeIndex, SignedChange,
+    Change, Genesis, Membership, NextQuorum, NodeIndex, SignedChange,
     session_graph::{SessionGraph, find_connected_quorum, format_unconnected_pairs},
 };
 
@@ -16,6 +16,8 @@ use crate::commands::{client_options::NodeOptions, output::Output};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// An accepted change normally takes effect within 3 slots.
 const WAIT_TIMEOUT_SLOTS: u32 = 60;
+const QUORUM_CONDITION: &str = ". It waits while the reachable nodes are no quorum of the new set, \
+    in which a node with new keys counts only if it has accepted";
 const ACTIVATION_CONDITION: &str = ". It waits while live nodes without its protocol_version hold over \
     a sixth of stake, or those with it at most two thirds; `slotfin status` lists the older nodes";
 
@@ -80,10 +82,11 @@ async fn check_accepting_nodes(client: &Client, file: &ChangeFile) -> anyhow::Re
     })?;
     let stakes = pending.next_set.nodes.iter().map(|member| (member.node, member.stake));
     let membership = Membership::from_hosts(Genesis::MAX_NODES, stakes);
-    let stake = membership.sum_node_stake(&graph.keys().copied().collect());
+    let accepting_nodes = graph.keys().copied().collect();
+    let is_accepted = membership.exceeds_two_thirds(membership.sum_node_stake(&accepting_nodes));
+    let quorum = NextQuorum::new(membership, accepting_nodes);
     ensure!(
-        !membership.exceeds_two_thirds(stake)
-            || !find_connected_quorum(&membership, &graph).is_empty(),
+        !is_accepted || !find_connected_quorum(|nodes| quorum.is_met_by(nodes), &graph).is_empty(),
         "the accepting nodes are no connected quorum of the next set, so the chain could halt; these \
          had no session when they accepted: {}. Connect them, and accept again on one of each pair",
         format_unconnected_pairs(&graph)
@@ -123,9 +126,9 @@ pub fn submit_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
             check_accepting_nodes(&client, &file).await?;
         }
         let is_accepted = is_in_effect || client.submit_change(signed).await?.is_accepted;
-        let condition = match change.get_activated_version().filter(|_| !is_in_effect) {
+        let condition = match change.get_activated_version() {
             Some(_) => ACTIVATION_CONDITION,
-            None => "",
+            None => QUORUM_CONDITION,
         };
         if args.wait {
             ensure!(is_accepted, "change {id} is pending, but has too few acceptances for --wait");

@@ -212,7 +212,7 @@ fn transactions_are_refused_until_their_version_is_active() {
     assert_eq!(network.submit_transactions(0, &transaction), ["not_activated"]);
     let mut next_set = spec.set.clone();
     next_set.parameters.protocol_version = ProtocolVersion::TRANSACTIONS;
-    network.nodes[0].port.set_spec(spec, Some(&next_set));
+    network.nodes[0].port.set_spec(spec, crate::changes::create_next_set(&next_set));
     network.nodes[0].pass_events();
     assert_eq!(network.submit_transactions(0, &transaction), ["syncing"]);
 }

@@ -90,7 +90,7 @@ fn a_change_to_smaller_blocks_waits_for_a_granted_transaction_that_they_cannot_h
     let signed = Arc::new(SignedChange { change, approvals: Vec::new(), acceptances: Vec::new() });
     for node in &mut network.nodes {
         node.ledger.set_pending_change(signed.clone(), Slot(1));
-        node.port.set_spec(spec.clone(), Some(&next_set));
+        node.port.set_spec(spec.clone(), crate::changes::create_next_set(&next_set));
         node.pass_events();
     }
     let blocks = [1, 2].map(|proposer| network.run_slot(proposer).0.block);
