@@ -71,7 +71,7 @@ connection attempts stay at 41,000, because each payment's first attempt goes to
 
 | Event | Reaction |
 |---|---|
-| A node is down, silent for a quarter of a slot, or answers 429, 503 or 504 | The next node is asked; a silent one still has 5 s. An answer whose bytes are arriving is awaited. Passes over all nodes repeat every second, for 30 s. A wait for a status continues as long as the nodes are stale. |
+| A node is down, silent for a quarter of a slot, or answers 429, 503 or 504 | The next node is asked; a silent one still has 5 s. An answer whose bytes are arriving is awaited for a slot ([why](bug-clients-stay-at-slow-node.md)). Passes over all nodes repeat every second, for 30 s. A wait for a status continues as long as the nodes are stale. |
 | A node is down, answers 503 or 504, or is overtaken by a later request to another | All calls of the client choose it as their next node only after the others, for 1 s, doubling to 4 s. One request then probes it. |
 | Many answers are overdue | Extra requests are open for at most 16 calls, or a quarter of all. Those that leave a failed node for one that has not failed are not limited. |
 | A node refuses a request, or has pruned the answer | Each other node is asked before the error is returned. |

@@ -14,6 +14,7 @@ import type { Block, Hex } from "./types.js";
 
 /** No finalized block is further ahead of the clock of a node that follows the network. */
 const CLOCK_MARGIN_SLOTS = 2;
+const TRANSFER_TIMEOUT_DECAY = 15 / 16;
 /** The blocks that a follower without a reserved connection buffers. */
 const MAX_POLLED_BLOCKS = 256;
 
@@ -128,6 +129,11 @@ export async function* followBlocks(
   /** A slot that is not before that of the cursor's parent block. */
   let maxParentSlot: number | undefined;
   let hasSwitched = false;
+  /**
+   * The slots for which a block's data may arrive before another node is asked for it. A switch
+   * doubles them, in case this client's link is the slow one, and each block lowers them toward 1.
+   */
+  let maxTransferSlots = 1;
   for (;;) {
     const startMs = performance.now();
     const path = formatEventsPath(recipient, cursor.fromHeight);
@@ -161,15 +167,19 @@ export async function* followBlocks(
       const blocks = releaseConnection
         ? parseBlocks(readChunks(response), reportProgress)
         : pollBlocks(pool, node, recipient, cursor.fromHeight, deadline.signal, reportProgress);
-      const switchNode = (holder: Node) => {
-        if (hasEventData) return;
+      const switchIfLate = async (signal: AbortSignal) => {
+        const holder = await searchBlock(pool, node, cursor.fromHeight, nextSlot, signal);
+        if (hasEventData || cursor.fromHeight < minSearchHeight) {
+          while (!hasEventData) await sleep(pool.hedgeIntervalMs, signal);
+          await sleep(maxTransferSlots * pool.slotDurationMs, signal);
+          maxTransferSlots *= 2;
+        }
         [pool.preferredNode, previousNode, hasSwitched] = [holder, undefined, true];
         deadline.close(new Error(`block ${cursor.fromHeight} is overdue, and another node has it`));
       };
       for (;;) {
         const { done, value: block } = await runInScope(deadline.signal, (signal) => {
-          if (cursor.fromHeight >= minSearchHeight)
-            searchBlock(pool, node, cursor.fromHeight, nextSlot, signal).then(switchNode, () => {});
+          switchIfLate(signal).catch(() => {});
           return blocks.next();
         });
         if (done) break;
@@ -180,6 +190,7 @@ export async function* followBlocks(
           throw new ForkError(node.url, block.height - 1, cursor.parentRoot);
         cursor = getCursorAfter(block);
         maxParentSlot = block.slot;
+        maxTransferSlots = Math.max(1, maxTransferSlots * TRANSFER_TIMEOUT_DECAY);
         deadline.stopTimer();
         yield block;
         signal?.throwIfAborted();

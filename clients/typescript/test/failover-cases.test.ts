@@ -8,7 +8,7 @@ import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
-import { CHAIN_ID, createRefusal, signed, startNode } from "./mock-node.js";
+import { CHAIN_ID, createRefusal, sendTricklingBody, signed, startNode } from "./mock-node.js";
 
 interface FailoverCase {
   name: string;
@@ -43,6 +43,7 @@ async function startMockNode(context: TestContext, answers: string[], slotDurati
     node.lookupCount += ids?.length ?? 1;
     const answer = `${answers[answerCount % answers.length]}`;
     if (answer === "silent") return;
+    if (answer === "trickling") return sendTricklingBody(response);
     answerCount++;
     const [httpStatus, item] = [HTTP_STATUSES[answer], { id: signed.id, status: answer }];
     if (httpStatus) createRefusal(httpStatus, answer)(request, response);

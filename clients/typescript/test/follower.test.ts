@@ -15,7 +15,15 @@ import { promisify } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Client, ForkError, getCursorAfter } from "../src/index.js";
-import { createClient, createRefusal, formatEvent, startNode, wallet } from "./mock-node.js";
+import {
+  CHAIN_ID,
+  createClient,
+  createRefusal,
+  formatEvent,
+  sendTricklingBody,
+  startNode,
+  wallet,
+} from "./mock-node.js";
 
 const TIMEOUT = { timeout: 60_000 };
 const [ROOT, FORK_ROOT] = ["aa".repeat(32), "bb".repeat(32)];
@@ -244,4 +252,24 @@ test("a follower awaits a block that every node is slow to start", TIMEOUT, asyn
   const client = new Client(urls, { stallTimeoutMs: 600_000 });
   const blocks = client.followPayments(wallet.account, { fromHeight: 1, signal: context.signal });
   assert.equal((await blocks.next()).value.height, 1);
+});
+
+test("a follower leaves a node that is slower than the chain", TIMEOUT, async (context) => {
+  const handlers: RequestListener[] = [
+    (_, response) => sendTricklingBody(response, "data: "),
+    (_, response) => response.write(formatEvent(1, { root: ROOT, parent_root: ROOT })),
+  ];
+  const clock = { slot_duration_ms: 2_000, clock_offset_ms: 0 };
+  const urls = await Promise.all(
+    handlers.map((handler) => startNode(context, handler, CHAIN_ID, clock)),
+  );
+  const client = new Client(urls, { stallTimeoutMs: 600_000 });
+  const blocks = client.followPayments(wallet.account, { fromHeight: 1, signal: context.signal });
+  assert.equal((await blocks.next()).value.root, ROOT);
+});
+
+test("a call ends although its only node keeps sending bytes", TIMEOUT, async (context) => {
+  const url = await startNode(context, (_, response) => sendTricklingBody(response));
+  const client = new Client([url], { requestTimeoutMs: 500, retryTimeoutMs: 0 });
+  await assert.rejects(client.getBalance(wallet.account), { code: "no_response" });
 });

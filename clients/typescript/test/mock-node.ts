@@ -49,6 +49,13 @@ export function sendStatus(response: ServerResponse, status: string) {
   response.end(JSON.stringify({ id: signed.id, status }));
 }
 
+/** Sends `prefix`, and then 50 spaces a second without end. */
+export function sendTricklingBody(response: ServerResponse, prefix = "") {
+  response.write(prefix);
+  const timer = setInterval(() => response.write(" "), 20);
+  response.on("close", () => clearInterval(timer));
+}
+
 export function createRefusal(status: number, code: string): RequestListener {
   return (_, response) =>
     response.writeHead(status).end(JSON.stringify({ error: { code, message: code } }));

@@ -86,6 +86,7 @@ impl Client {
         let _call = self.hedge_budget.start_call();
         let (mut errors, mut requests) = (Vec::new(), FuturesUnordered::new());
         let (mut tried_indexes, mut awaited_indexes) = (Vec::new(), Vec::new());
+        let start_time = Instant::now();
         let mut next_request = Some((&self.nodes[first_index], None));
         while errors.len() < self.nodes.len() {
             let mut delay = hedge_delay.map(|_| self.get_hedge_interval());
@@ -117,8 +118,12 @@ impl Client {
                     choose_untried_node().map(|node| (node, None))
                 }
                 None => (awaited_indexes.last().map(|&index| &self.nodes[index]))
-                    // A second download would only halve the rate of a slow link.
-                    .filter(|late_node| !late_node.endpoint.is_downloading())
+                    // On a slow link, a further download only shares the rate, so each waits twice as long.
+                    .filter(|late_node| {
+                        let slot_count = 2_u32.saturating_pow(awaited_indexes.len() as u32 - 1);
+                        !late_node.endpoint.is_downloading()
+                            || start_time.elapsed() / slot_count >= self.get_slot_duration()
+                    })
                     .zip(choose_untried_node())
                     .and_then(|(late_node, node)| {
                         Some((node, Some(self.hedge_budget.start_hedge(late_node, node)?)))

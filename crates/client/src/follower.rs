@@ -18,6 +18,7 @@ use crate::{Client, ClientError, EventParser, client::ClockSample};
 
 /// No finalized block is further ahead of the clock of a node that follows the network.
 const CLOCK_MARGIN_SLOTS: u64 = 2;
+const TRANSFER_TIMEOUT_DECAY: f64 = 15.0 / 16.0;
 
 /// A position in the finalized chain. Store it together with the effects of the blocks before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ struct EventStream {
     /// The next blocks for which `search` is not used. If every node is slow to start a block, another
     /// switch would only repeat the delay.
     awaited_block_count: u64,
+    /// When the data of the next block began to arrive.
+    data_start_time: Option<Instant>,
 }
 
 type Connection = BoxFuture<'static, Result<(usize, (EventStream, StatusResponse)), ClientError>>;
@@ -55,6 +58,9 @@ pub struct PaymentFollower {
     next_node_index: usize,
     /// Whether the last stream was left for a node that has the next block.
     has_switched: bool,
+    /// The slots for which a block's data may arrive before another node is asked for it. A switch
+    /// doubles them, in case this client's link is the slow one, and each block lowers them toward 1.
+    max_transfer_slots: f64,
     next_connection_time: Instant,
     /// Kept across cancelled calls, so that it passes a silent node. The lock only makes it `Sync`.
     connection: parking_lot::Mutex<Option<Connection>>,
@@ -82,6 +88,7 @@ impl Client {
             max_parent_slot: None,
             next_node_index: self.get_preferred_index(),
             has_switched: false,
+            max_transfer_slots: 1.0,
             next_connection_time: Instant::now(),
             connection: None.into(),
             stream: None,
@@ -107,12 +114,16 @@ impl PaymentFollower {
                 continue;
             };
             let Cursor { from_height, parent_root } = self.cursor;
-            let block = stream.read_block(self.client.get_stall_timeout()).await;
+            let transfer_timeout = self.client.get_slot_duration().mul_f64(self.max_transfer_slots);
+            let block = stream.read_block(self.client.get_stall_timeout(), transfer_timeout).await;
             let Some(block) = block.filter(|block| block.height == from_height) else {
                 let (client, index) = (&self.client, stream.node_index);
                 client.nodes[index].backoff.record_failure();
                 let holder_index = stream.search.peek().copied();
                 self.has_switched = holder_index.is_some();
+                if stream.data_start_time.is_some_and(|time| time.elapsed() >= transfer_timeout) {
+                    self.max_transfer_slots *= 2.0;
+                }
                 self.next_node_index = holder_index.unwrap_or(client.choose_next_index(index));
                 self.stream = None;
                 continue;
@@ -124,6 +135,7 @@ impl PaymentFollower {
             }
             self.cursor = Cursor { from_height: from_height + 1, parent_root: Some(block.root) };
             self.max_parent_slot = Some(block.slot);
+            self.max_transfer_slots = (self.max_transfer_slots * TRANSFER_TIMEOUT_DECAY).max(1.0);
             stream.search =
                 search_block(&self.client, stream.node_index, from_height + 1, block.slot + 1);
             return Ok(block);
@@ -148,6 +160,7 @@ impl PaymentFollower {
                     stall_deadline: None,
                     node_index: node.index,
                     awaited_block_count: 0,
+                    data_start_time: None,
                     search: search_block(client, node.index, from_height, Slot(0)),
                 };
                 Ok((stream, status))
@@ -210,9 +223,13 @@ fn search_block(
 }
 
 impl EventStream {
-    /// `None` if the stream ends, is malformed, has no event data for `stall_timeout`, or has not
-    /// begun a block that another node has.
-    async fn read_block(&mut self, stall_timeout: Duration) -> Option<BlockResponse> {
+    /// `None` if the stream ends, is malformed, or has no event data for `stall_timeout`. Also if another
+    /// node has the block, and this one has not begun it or has sent it for `transfer_timeout`.
+    async fn read_block(
+        &mut self,
+        stall_timeout: Duration,
+        transfer_timeout: Duration,
+    ) -> Option<BlockResponse> {
         loop {
             let has_new_bytes = !self.unparsed_bytes.is_empty();
             let block = self.parser.parse_block(&mut self.unparsed_bytes).ok()?;
@@ -223,15 +240,25 @@ impl EventStream {
             }
             if block.is_some() {
                 self.awaited_block_count = self.awaited_block_count.saturating_sub(1);
+                self.data_start_time = None;
                 return block;
             }
             let deadline =
                 *self.stall_deadline.get_or_insert_with(|| Instant::now() + stall_timeout);
-            let may_switch = self.awaited_block_count == 0 && !self.parser.is_inside_data();
+            let switch_time = match self.parser.is_inside_data() {
+                true => {
+                    Some(*self.data_start_time.get_or_insert_with(Instant::now) + transfer_timeout)
+                }
+                false => (self.awaited_block_count == 0).then(Instant::now),
+            };
+            let search = async {
+                sleep_until(switch_time?).await;
+                Some(self.search.clone().await)
+            };
             self.unparsed_bytes = tokio::select! {
                 biased;
                 chunk = timeout_at(deadline, self.response.chunk()) => chunk.ok()?.ok()??,
-                _ = self.search.clone(), if may_switch => return None,
+                Some(_) = search => return None,
             };
         }
     }

@@ -43,15 +43,24 @@ fn a_replaced_process_or_directory_beside_a_wiped_node_halts_the_chain_until_a_n
 }
 
 /// Each process of node 0 reaches other peers. With a third of stake, each is then in a quorum.
+fn check_partitioned_processes(node_count: usize) {
+    let faults = "{ at_s = 9, duration_s = 30, target = 'nodes:0,1', kind = 'partition' },\
+                  { at_s = 9, duration_s = 30, target = 'nodes:0', kind = 'duplicate', disk = 'snapshot' }";
+    let report = simulate_faults(node_count, faults);
+    let has_conflict = report.violations.iter().any(|item| item.check == Check::Signatures);
+    assert!(!has_conflict, "two processes have signed conflicting votes: {report}");
+    assert!(report.passed, "{report}");
+}
+
 #[test]
-fn two_processes_sign_conflicting_votes_only_with_a_third_of_stake() {
-    [(3, false), (4, true)].into_par_iter().for_each(|(node_count, is_safe)| {
-        let faults = "{ at_s = 9, duration_s = 30, target = 'nodes:0,1', kind = 'partition' },\
-                      { at_s = 9, duration_s = 30, target = 'nodes:0', kind = 'duplicate', disk = 'snapshot' }";
-        let report = simulate_faults(node_count, faults);
-        let has_conflict = report.violations.iter().any(|item| item.check == Check::Signatures);
-        assert_eq!([report.passed, !has_conflict], [is_safe; 2], "{report}");
-    });
+fn two_processes_with_less_than_a_third_of_stake_sign_no_conflicting_votes() {
+    check_partitioned_processes(4);
+}
+
+#[test]
+#[should_panic(expected = "two processes have signed conflicting votes")]
+fn known_issue_two_processes_with_a_third_of_stake_sign_no_conflicting_votes() {
+    check_partitioned_processes(3);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod shared_cases;
+mod slow_nodes;
 
 use std::{
     collections::HashMap,

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Json, Router, http::StatusCode};
+use axum::{Json, Router, http::StatusCode, response::IntoResponse as _};
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::start_node_with_slots;
+use crate::{slow_nodes::create_trickling_body, start_node_with_slots};
 
 /// No timer of this duration ends within a test.
 const LONG_MS: u64 = 600_000;
@@ -35,7 +35,7 @@ const ID: PaymentId = PaymentId([0; 32]);
 struct FailoverCase {
     name: String,
     /// The answers that each node repeats: `finalized`, an error code, or `bad_gateway`. After
-    /// reaching `silent`, a node answers only `/v1/status`.
+    /// reaching `silent`, a node answers only `/v1/status`. The body of `trickling` never ends.
     nodes: Vec<Vec<String>>,
     slot_duration_ms: Option<u64>,
     retry_delay_ms: Option<u64>,
@@ -64,6 +64,7 @@ fn mock_answers(answers: Vec<String>, lookup_count: Arc<AtomicUsize>) -> Router 
         let item = json!(PaymentResponse::without_block(ID, PaymentStatus::Finalized));
         let (http_status, body) = match answer {
             "silent" => std::future::pending().await,
+            "trickling" => return create_trickling_body("").into_response(),
             "bad_gateway" => (502, Value::Null),
             "finalized" => (200, ids.map_or(item.clone(), |ids| vec![item; ids.len()].into())),
             code => (
@@ -71,7 +72,7 @@ fn mock_answers(answers: Vec<String>, lookup_count: Arc<AtomicUsize>) -> Router 
                 json!({ "error": { "code": code, "message": "" } }),
             ),
         };
-        (StatusCode::from_u16(http_status).unwrap(), Json(body))
+        (StatusCode::from_u16(http_status).unwrap(), Json(body)).into_response()
     })
 }
 
