@@ -4,11 +4,10 @@
 // holds its price. Its release is the line in state.json that a fulfilment process would act on.
 // Releases and the cursor are committed together, so a crash neither repeats nor loses one.
 
-import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BlockPayment, Client, type Hex, NodeError } from "../src/index.js";
-import { commitState, loadState } from "./state-file.js";
+import { commitState, loadState, readOptionalFile } from "./state-file.js";
 
 const RETRY_DELAY_MS = 1_000;
 
@@ -30,13 +29,15 @@ function findRejectionReason(
   payment: BlockPayment,
 ): string | undefined {
   if (payment.status !== "finalized") return `its status is ${payment.status}`;
-  const orderPath = join(directory, "orders", payment.reference);
-  if (!/^[0-9a-f]{32}$/.test(payment.reference) || !existsSync(orderPath))
-    return "no order has its reference";
+  const price = /^[0-9a-f]{32}$/.test(payment.reference)
+    ? readOptionalFile(join(directory, "orders"), payment.reference)?.trim()
+    : undefined;
+  if (price === undefined) return "no order has its reference";
   if (payment.reference in state.releases) return "the order is already paid";
-  const price = readFileSync(orderPath, "utf8").trim();
   if (!/^\d+$/.test(price))
-    throw new Error(`${orderPath} holds ${JSON.stringify(price)}, expected an integer price`);
+    throw new Error(
+      `orders/${payment.reference} holds ${JSON.stringify(price)}, expected an integer price`,
+    );
   return BigInt(payment.amount) < BigInt(price)
     ? `its amount is below the price ${price}`
     : undefined;

@@ -2,11 +2,11 @@
 
 import {
   closeSync,
-  existsSync,
   fsyncSync,
   openSync,
   readFileSync,
   renameSync,
+  statSync,
   writeFileSync,
 } from "node:fs";
 import { join } from "node:path";
@@ -17,9 +17,19 @@ function syncPath(path: string): void {
   closeSync(descriptor);
 }
 
+/** Undefined only if `directory` exists and lacks the file. Every other failure throws. */
+export function readOptionalFile(directory: string, name: string): string | undefined {
+  try {
+    return readFileSync(join(directory, name), "utf8");
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code !== "ENOENT") throw error;
+    statSync(directory);
+  }
+}
+
 export function loadState<State>(directory: string): State | undefined {
-  const path = join(directory, "state.json");
-  return existsSync(path) ? JSON.parse(readFileSync(path, "utf8")) : undefined;
+  const text = readOptionalFile(directory, "state.json");
+  return text === undefined ? undefined : JSON.parse(text);
 }
 
 export function commitState(directory: string, state: unknown): void {

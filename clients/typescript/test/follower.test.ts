@@ -3,7 +3,15 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  rmSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
 import type { RequestListener } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -272,4 +280,23 @@ test("a call ends although its only node keeps sending bytes", TIMEOUT, async (c
   const url = await startNode(context, (_, response) => sendTricklingBody(response));
   const client = new Client([url], { requestTimeoutMs: 500, retryTimeoutMs: 0 });
   await assert.rejects(client.getBalance(wallet.account), { code: "no_response" });
+});
+
+test("the checkout passes no payment whose order it cannot read", TIMEOUT, async (context) => {
+  const reference = "ab".repeat(16);
+  const payments = [{ id: "a", status: "finalized", amount: "5", reference }];
+  // The fork ends a shop that has passed the payment.
+  const url = await startNode(context, (_, response) => {
+    response.write(formatEvent(9, { root: ROOT, parent_root: ROOT, payments }));
+    response.write(formatEvent(10, { root: FORK_ROOT, parent_root: FORK_ROOT }));
+  });
+  const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
+  for (const code of ["ENOENT", "ELOOP"]) {
+    const directory = mkdtempSync(join(tmpdir(), "slotfin-shop-"));
+    context.after(() => rmSync(directory, { recursive: true }));
+    if (code === "ELOOP") symlinkSync("orders", join(directory, "orders"));
+    const args = [script, directory, wallet.address, url];
+    await assert.rejects(promisify(execFile)(process.execPath, args), new RegExp(code));
+    assert(!existsSync(join(directory, "state.json")));
+  }
 });
