@@ -2,7 +2,7 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { normalizeAccount } from "./account.js";
-import { NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
+import { LaneError, NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { type Cursor, followBlocks } from "./follower.js";
 import { normalizeKey, parseHex } from "./hex.js";
 import { Draft, listSignerSubsets } from "./lanes/draft.js";
@@ -10,9 +10,10 @@ import { type LaneNetwork, type LaneOptions, LaneWriter } from "./lanes/writer.j
 import type { Node } from "./node.js";
 import { type ClientOptions, computeCurrentSlot, NodePool } from "./node-pool.js";
 import { EXPIRY_SLOT_COUNT, Settler } from "./settlement.js";
+import { SignedIds } from "./signed-ids.js";
 import { SigningQueue } from "./signing-queue.js";
 import { MAX_CONCURRENT_SETTLEMENTS } from "./submission-window.js";
-import { checkOperations } from "./transaction-format.js";
+import { checkOperations, foldCase, getLaneStart } from "./transaction-format.js";
 import { type LaneSigner, TransactionSigner } from "./transaction-signer.js";
 import type {
   Account,
@@ -72,6 +73,13 @@ function convertWallet<Signer extends LaneSigner>(signer: Wallet | Signer) {
   return "signPrefix" in signer ? signer : TransactionSigner.from(signer);
 }
 
+/** A failed read leaves open what earlier calls have written to a lane. */
+function createUndecidedHandler(subject: string) {
+  return (error: Error): never => {
+    throw new LaneError("undecided", `cannot read ${subject}: ${error.message}`);
+  };
+}
+
 /** An upper bound whose last block another node may have finalized by `timeMs`. */
 function describePassedBound(
   { beforeHeight = Infinity, beforeTimeMs = Infinity }: StatementOptions,
@@ -88,6 +96,7 @@ function describePassedBound(
 export class Client {
   readonly #pool: NodePool;
   readonly #signingQueue = new SigningQueue();
+  readonly #signedIds = new SignedIds();
   readonly #settler: Settler;
 
   constructor(urls: string[], options: ClientOptions = {}) {
@@ -146,6 +155,24 @@ export class Client {
     return this.#getJson(`${path}?min_height=${minHeight}`, signal);
   }
 
+  /**
+   * `getLaneStart` for a name that a person types. It refuses a spelling such as `Straße` or `NİSAN`,
+   * whose other case has another lane, unless `sender` has already used it.
+   * @throws {LaneError}
+   */
+  async getLaneStart(sender: Account, name: string, signal?: AbortSignal): Promise<LanePosition> {
+    const [start, foldedName] = [getLaneStart(name), foldCase(name)];
+    if (start.lane === getLaneStart(foldedName).lane) return start;
+    const { count } = await this.getLane(normalizeAccount(sender), start.lane, 0, signal).catch(
+      createUndecidedHandler("the lane"),
+    );
+    if (count > 0) return start;
+    throw new LaneError(
+      "rejected",
+      `the name "${name}" would pay again in another case; write it as "${foldedName}"`,
+    );
+  }
+
   /** The sum of all balances, and the issuer's keys. */
   async getSupply(signal?: AbortSignal): Promise<Supply> {
     const response = await this.#getJson<Omit<Supply, "supply"> & { supply: Decimal }>(
@@ -180,9 +207,9 @@ export class Client {
   }
 
   /**
-   * Signs a payment that expires in 15 slots, and does not submit it. Equal transfers with a
-   * `reference` are one payment within a slot, and different ones in different slots, so give each
-   * debt its own. Refuses a recipient that is no valid public key.
+   * Signs a payment that expires in 15 slots, and does not submit it. Each call on this client gives
+   * another payment: an equal one expires later. Other clients can sign the same one, so give each
+   * debt its own `reference`. Refuses a recipient that is no valid public key.
    */
   async signPayment(
     wallet: Wallet,
@@ -190,7 +217,10 @@ export class Client {
     signal?: AbortSignal,
   ): Promise<SignedPayment> {
     const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
-    return this.#signingQueue.signPayment(wallet, chainId, transfer, expirySlot);
+    const signed = await this.#signingQueue.signPayment(wallet, chainId, transfer, expirySlot);
+    return this.#signedIds.selectNewId(signed, expirySlot, (slot) =>
+      wallet.signPayment(chainId, transfer, slot),
+    );
   }
 
   /** `signPayment` for each of `transfers`. Rejects if any one is invalid, or if two have one id. */
@@ -209,7 +239,11 @@ export class Client {
         );
       indexes.set(id, index);
     }
-    return payments;
+    return payments.map((signed, index) =>
+      this.#signedIds.selectNewId(signed, expirySlot, (slot) =>
+        wallet.signPayment(chainId, transfers[index] as Transfer, slot),
+      ),
+    );
   }
 
   async #chooseExpirySlot(signal?: AbortSignal): Promise<[chainId: Hex, expirySlot: number]> {
@@ -265,7 +299,9 @@ export class Client {
     signal?: AbortSignal,
   ): Promise<SignedTransaction> {
     const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
-    return convertWallet(signer).signOperations(chainId, expirySlot, operations);
+    const signOperations = (slot: number) =>
+      convertWallet(signer).signOperations(chainId, slot, operations);
+    return this.#signedIds.selectNewId(signOperations(expirySlot), expirySlot, signOperations);
   }
 
   /** `submitPayment` for a transaction. */
@@ -300,6 +336,11 @@ export class Client {
       waitForTransaction: (...args) => this.#settler.waitForSubmission(...args),
     };
     const checked = checkOperations(operations);
+    if (signer instanceof Draft) {
+      const reading = this.getAccount(signer.sender, options.signal);
+      const { signers } = await reading.catch(createUndecidedHandler("the signers"));
+      signer = signer.selectSignatures(signers);
+    }
     return new LaneWriter(
       network,
       convertWallet(signer),

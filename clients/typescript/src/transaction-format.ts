@@ -199,11 +199,24 @@ export function deriveEntryId(transactionId: Hex, index: number): Hex {
   return createId(Number.parseInt(bytesToHex(id.slice(0, 4)), 16), message);
 }
 
-/** The start of the lane called `name`. Like `--name`, it is trimmed, and its case and Unicode form are ignored. */
-export function getLaneStart(name: string): LanePosition {
+function normalizeLaneName(name: string): string {
   // `trim` has another set of spaces than Rust.
   const trimmedName = name.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
-  const normalizedName = trimmedName.toLowerCase().normalize("NFC");
+  return trimmedName.toLowerCase().normalize("NFC");
+}
+
+/** The spelling that `name` shares with its upper and lower case, also with the Turkish ones. */
+export function foldCase(name: string): string {
+  const folded = normalizeLaneName(name).toUpperCase().toLowerCase();
+  return normalizeLaneName(folded.replaceAll("i\u0307", "i"));
+}
+
+/**
+ * The start of the lane called `name`. Like `--name`, it is trimmed, and converted to lower case and
+ * to one Unicode form. For a name that a person types, use `Client.getLaneStart`.
+ */
+export function getLaneStart(name: string): LanePosition {
+  const normalizedName = normalizeLaneName(name);
   return {
     ...NO_LANE,
     lane: bytesToHex(sha256(utf8ToBytes(`slotfin/lane/v1${normalizedName}`)).slice(0, 16)),

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { setMaxListeners } from "node:events";
 import { readFileSync } from "node:fs";
+import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import {
@@ -11,6 +12,7 @@ import {
   LaneError,
   type LaneSigner,
   type Operation,
+  type Transaction,
   TransactionSigner,
   Wallet,
 } from "../src/index.js";
@@ -18,7 +20,7 @@ import { listSignerSubsets } from "../src/lanes/draft.js";
 import { type LaneOptions, LaneWriter } from "../src/lanes/writer.js";
 import { NO_LANE } from "../src/transaction-format.js";
 import { ModelChain } from "./lane-model.js";
-import { CHAIN_ID, wallet } from "./mock-node.js";
+import { CHAIN_ID, createClient, createRefusal, wallet } from "./mock-node.js";
 
 const TIMEOUT = { timeout: 240_000 };
 const SEED_COUNT = 25;
@@ -242,5 +244,50 @@ test("a timeout beyond the range of a timer does not end a write", TIMEOUT, asyn
   for (const timeoutMs of [Infinity, 2 ** 31]) {
     const rows = createRows(200);
     assert.equal((await writeRows(startChain(context), rows, { timeoutMs })).appliedCount, 200);
+  }
+});
+
+test("a draft is valid through its last expiry slot", () => {
+  const draft = signDraft("may", createOperations([["transfer", 1, 1]]));
+  const signAt = (slot: number) =>
+    draft.signPrefix(CHAIN_ID, slot + 15, START, draft.terms.operations);
+  assert.equal(signAt(3_015).transaction.expiry_slot, 3_015);
+  assert.throws(() => signAt(3_016), /the draft has expired/);
+});
+
+test("a draft is submitted without the signature of a replaced key", async (context) => {
+  const wallets = [1, 2, 3].map(Wallet.deriveDevnet);
+  const keys = wallets.map(({ account }) => account).sort();
+  const operations = createRows(1, () => wallet.account);
+  const signer_subsets = listSignerSubsets({ keys, threshold: 2 }, operations);
+  const terms = { ...signDraft("may", operations).terms, signer_subsets };
+  const draft = new Draft({ version: 1, terms, signatures: {} });
+  for (const signer of wallets) draft.addSignatures(signer);
+  const signers = { keys: keys.filter((key) => key !== draft.completeSubset?.[0]), threshold: 2 };
+  const submittedSigners: string[][] = [];
+  const client = await createClient(context, async (request, response) => {
+    if (request.method !== "POST")
+      return response.end(JSON.stringify({ ...NO_LANE, balance: "10", signers, height: 2 }));
+    const [{ signatures }] = (await json(request)) as [Transaction];
+    submittedSigners.push(signatures.map(({ key }) => key));
+    return createRefusal(400, "malformed")(request, response);
+  });
+  await assert.rejects(client.submitDraft(draft), { code: "rejected" });
+  assert.deepEqual(submittedSigners[0], signers.keys);
+});
+
+test("a name keeps its lane, and is refused if it is new and has another lane in another case", async (context) => {
+  const url = new URL("../../../lane-name-cases.json", import.meta.url);
+  const cases: { name: string; folded: string; lane: string }[] = JSON.parse(
+    readFileSync(url, "utf8"),
+  );
+  const createLaneClient = (count: number) =>
+    createClient(context, (_, response) => response.end(JSON.stringify({ count, height: 2 })));
+  const [withUnusedLanes, withUsedLanes] = [await createLaneClient(0), await createLaneClient(1)];
+  for (const { name, folded, lane } of cases) {
+    assert.equal((await withUsedLanes.getLaneStart(wallet.account, name)).lane, lane);
+    const start = withUnusedLanes.getLaneStart(wallet.account, name);
+    if (lane === getLaneStart(folded).lane) assert.equal((await start).lane, lane);
+    else await assert.rejects(start, { code: "rejected", message: new RegExp(`as "${folded}"`) });
   }
 });

@@ -137,6 +137,17 @@ test("equal transfers, which would be one payment, are refused", async (context)
   );
 });
 
+test("equal transfers of separate calls are separate payments", async (context) => {
+  const client = createClient(await startNode(context, () => {}));
+  const transfer = { recipient: wallet.account, amount: 1n, reference: "07".repeat(16) };
+  const calls = [0, 1].flatMap(() => [
+    client.signPayment(wallet, transfer),
+    client.signPayments(wallet, [transfer]).then(([signed]) => signed),
+    client.signTransaction(wallet, [{ type: "transfer", ...transfer }]),
+  ]);
+  assert.equal(new Set((await Promise.all(calls)).map((signed) => signed?.id)).size, 6);
+});
+
 test("a cursor whose height is no integer is refused", async (context) => {
   const client = createClient(await startNode(context, createRefusal(404, "not_found")));
   const cursor = JSON.parse('{"fromHeight": "3"}');

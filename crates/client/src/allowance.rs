@@ -13,8 +13,8 @@ use crate::{Client, ClientError};
 const MAX_CONCURRENT_QUERIES: usize = 4;
 
 impl Client {
-    /// How many of `recipients` have no account, and how many accounts `sender` may create, before and
-    /// after it has paid `total`. There may be any number of recipients.
+    /// How many of `recipients` have no account, which are frozen, and how many accounts `sender` may
+    /// create, before and after it has paid `total`. There may be any number of recipients.
     pub async fn query_allowance(
         &self,
         sender: AccountKey,
@@ -37,7 +37,9 @@ impl Client {
         let responses = stream::iter(chunks).map(send_query).buffered(MAX_CONCURRENT_QUERIES);
         let add_counts = async |sum: AllowanceResponse, next: AllowanceResponse| {
             let new_account_count = sum.new_account_count.saturating_add(next.new_account_count);
-            Ok(AllowanceResponse { new_account_count, ..next })
+            let mut frozen_recipients = sum.frozen_recipients;
+            frozen_recipients.extend(&next.frozen_recipients);
+            Ok(AllowanceResponse { new_account_count, frozen_recipients, ..next })
         };
         responses.try_fold(first, add_counts).await
     }

@@ -6,8 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{
-    FutureExt as _,
+    FutureExt as _, StreamExt as _,
     future::{BoxFuture, Shared, WeakShared},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use slotfin_types::api::MAX_BATCH_PAYMENTS;
@@ -75,13 +76,33 @@ impl<T: Send + 'static, R: Send + Sync + 'static> Batcher<T, R> {
             if send_time > now {
                 sleep_until(send_time).await;
             }
-            // Lets the other callers that are runnable add their items.
-            tokio::task::yield_now().await;
+            // Lets the other callers that are runnable add their items. Each of them polls this future,
+            // which would end a bare yield; the set polls it again only once the runtime has woken it.
+            FuturesUnordered::from_iter([tokio::task::yield_now()]).next().await;
             let items = std::mem::take(&mut *queued_items.lock());
             Arc::new(send_batch(items).await)
         };
         let response = request.boxed().shared();
         *last_batch = Some(Batch { items, response: response.downgrade(), send_time });
         (response, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    /// A node refuses the successors of a lane's refused transaction only within one request.
+    #[tokio::test(start_paused = true)]
+    async fn the_concurrent_items_of_one_task_share_one_request() {
+        for item_count in [3, 16, 64] {
+            let batcher = Batcher::new(Duration::from_millis(2));
+            let calls = (0..item_count).map(|item| batcher.send_item(item, async |items| items));
+            for (items, _) in join_all(calls).await {
+                assert_eq!(*items, Vec::from_iter(0..item_count));
+            }
+        }
     }
 }

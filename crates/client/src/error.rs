@@ -8,6 +8,8 @@ use slotfin_types::{
     api::{ErrorCode, ErrorDetail},
 };
 
+use crate::signed_ids::MAX_EQUAL_PAYMENTS;
+
 /// A refusal for longer than this is not retried.
 const MAX_RETRY_AFTER_S: u32 = 30;
 
@@ -29,6 +31,10 @@ pub enum ClientError {
     InvalidRecipient(InvalidAccount),
     #[error("the transaction is invalid: {0}")]
     InvalidTransaction(#[from] TransactionError),
+    #[error(
+        "equal payments have the next {MAX_EQUAL_PAYMENTS} expiry slots; give each its own reference"
+    )]
+    TooManyEqualPayments,
     #[error(
         "the finalized chain has forked: {node} has another block at height {height} than the \
          delivered {expected}; release nothing until the books are reconciled"

@@ -36,6 +36,7 @@ mod node;
 mod payment_uri;
 mod payments;
 mod receipts;
+mod signed_ids;
 mod statement;
 mod submission;
 mod submission_window;

@@ -15,7 +15,7 @@ use tokio::{sync::Notify, time::sleep};
 use crate::{Client, ClientError, SubmitError, submission::Submission};
 
 /// The time after which a lost payment is known to be `expired`.
-const EXPIRY_SLOT_COUNT: u64 = 15;
+pub(crate) const EXPIRY_SLOT_COUNT: u64 = 15;
 /// The number of payments that a bulk settlement keeps in progress. Their batches fit the request
 /// buffer that a node grants one client.
 pub const MAX_CONCURRENT_SETTLEMENTS: usize = 32_000;
@@ -38,9 +38,9 @@ impl SignedPayment {
 }
 
 impl Client {
-    /// Signs a payment that expires in 15 slots, and does not submit it. Calls with the same
-    /// arguments give one payment within a slot, and different ones in different slots, so give each
-    /// debt its own `reference`. Refuses a `recipient` that is no valid public key.
+    /// Signs a payment that expires in 15 slots, and does not submit it. Each call on this client or
+    /// its clones gives another payment: an equal one expires later. Other clients can sign the same
+    /// one, so give each debt its own `reference`. Refuses a `recipient` that is no valid public key.
     pub async fn sign_payment(
         &self,
         wallet: &WalletKey,
@@ -50,8 +50,11 @@ impl Client {
     ) -> Result<SignedPayment, ClientError> {
         check_account(&recipient).map_err(ClientError::InvalidRecipient)?;
         let (chain_id, expiry_slot) = self.choose_expiry_slot().await?;
-        let payment = wallet.sign_payment(&chain_id, recipient, amount, expiry_slot, reference);
-        Ok(SignedPayment::new(&chain_id, payment))
+        self.signed_ids.sign_new_id(expiry_slot, |expiry_slot| {
+            let payment = wallet.sign_payment(&chain_id, recipient, amount, expiry_slot, reference);
+            let signed = SignedPayment::new(&chain_id, payment);
+            Ok((signed.id, signed))
+        })
     }
 
     /// The chain id, and the slot 15 slots from now, for [`WalletKey::sign_payment`].

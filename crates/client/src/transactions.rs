@@ -100,7 +100,11 @@ impl Client {
     ) -> Result<TransactionWithId, ClientError> {
         check_accounts(operations).map_err(ClientError::InvalidRecipient)?;
         let (chain_id, expiry_slot) = self.choose_expiry_slot().await?;
-        Ok(signer.sign_operations(&chain_id, expiry_slot, LanePosition::NONE, operations)?)
+        self.signed_ids.sign_new_id(expiry_slot, |expiry_slot| {
+            let signed =
+                signer.sign_operations(&chain_id, expiry_slot, LanePosition::NONE, operations)?;
+            Ok((signed.id, signed))
+        })
     }
 
     /// [`Client::submit_payment`] for a transaction.

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context as _, ensure};
 use jiff::Timestamp;
 use serde_json::json;
-use slotfin_client::{Draft, DraftTerms};
+use slotfin_client::{Draft, DraftTerms, LaneError};
 use slotfin_node::read_genesis;
 use slotfin_types::{AccountKey, Slot, UnixMs};
 
@@ -202,11 +202,17 @@ fn submit_draft(SubmitArgs { files, settlement }: &mut SubmitArgs) -> anyhow::Re
         "nothing was sent\n{}",
         describe_signatures(&draft)
     );
-    let DraftTerms { chain_id, position, operations, .. } = draft.get_terms();
+    let DraftTerms { chain_id, sender, position, operations, .. } = draft.get_terms();
     settlement.load_genesis()?;
     settlement.nodes.require_chain(*chain_id)?;
     settlement.nodes.run_with_client(async |client| {
-        let run = LaneRun::start(&client, settlement, &draft, *position, operations, false).await?;
+        let signers = client.get_signer_set(*sender).await.map_err(|error| {
+            LaneError::Undecided(format!(
+                "nothing was sent, but an earlier command may have paid; cannot read the signers: {error}"
+            ))
+        })?;
+        let (signer, is_atomic) = (draft.select_signatures(&signers), draft.count_transactions() == 1);
+        let run = LaneRun::start(&client, settlement, &signer, *position, operations, is_atomic).await?;
         run.write_operations().await
     })
 }

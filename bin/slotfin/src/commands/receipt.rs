@@ -7,6 +7,7 @@ use serde_json::json;
 use slotfin_client::VerificationError;
 use slotfin_types::{
     AccountKey, Payment, PaymentId, Receipt, Reference, SignedTransaction, Transaction,
+    api::{PaymentDetails, RowKind},
 };
 
 use super::{
@@ -43,7 +44,7 @@ enum Action {
 struct FetchArgs {
     /// The id of a payment, a transaction or one of its rows
     id: PaymentId,
-    /// Write the receipt to this new file [default: standard output]
+    /// Write the receipt to this file, unless it has one of this id [default: standard output]
     #[arg(long = "out", value_name = "FILE")]
     output_file: Option<PathBuf>,
     /// Build the receipt from this archive, a directory or URL, and ask no node; may be repeated
@@ -90,10 +91,16 @@ fn fetch_receipt(args: &FetchArgs, output: Output) -> anyhow::Result<ExitCode> {
     let text = serde_json::to_string_pretty(&receipt)?;
     let Some(path) = &args.output_file else { return output.print_result(&receipt, &text) };
     let file = path.display().to_string();
-    write_output_file(path, &(text + "\n"), "a receipt of this payment", |old_text| {
-        serde_json::from_str(old_text).is_ok_and(|old: Receipt| old.id == args.id)
-    })?;
-    output.print_result(&json!({ "id": args.id, "file": file }), &format!("wrote {file}"))
+    // The new receipt is not verified, and the old one may be the only proof.
+    let is_kept = path.is_file() && read_json(path).is_ok_and(|old: Receipt| old.id == args.id);
+    if !is_kept {
+        write_output_file(path, &(text + "\n"), "a receipt of this payment", |_| false)?;
+    }
+    let text = match is_kept {
+        true => format!("kept {file}, which is a receipt of this id; delete it to get another"),
+        false => format!("wrote {file}"),
+    };
+    output.print_result(&json!({ "id": args.id, "file": file }), &text)
 }
 
 fn check_field<T: PartialEq + Display>(
@@ -186,15 +193,25 @@ fn print_payment(receipt: &Receipt, payment: &Payment, output: Output) -> anyhow
         (*payment, &receipt.headers[0]);
     let [sender_address, recipient_address] = [sender, recipient].map(|key| key.to_address());
     let (id, height) = (payment.compute_id(&receipt.chain_id), header.height);
+    let PaymentDetails { kind, transaction_id, .. } = payment.into();
+    // Only a payment and a transfer are signed for their sender.
+    let label = match kind {
+        None | Some(RowKind::Transfer) => "paid",
+        Some(RowKind::Mint) => "minted",
+        Some(RowKind::Burn) => "burned",
+        Some(RowKind::Seize) => "seized",
+    };
+    let kind = kind.map_or("payment".into(), |kind| kind.to_string());
     output.print_result(
         &json!({
-            "paid": true, "id": id, "chain_id": receipt.chain_id, "sender": sender,
+            "paid": true, "kind": kind, "id": id, "transaction_id": transaction_id,
+            "chain_id": receipt.chain_id, "sender": sender,
             "recipient": recipient, "amount": amount.to_string(), "reference": reference,
             "height": height, "slot": header.slot, "sender_address": sender_address,
             "recipient_address": recipient_address,
         }),
         &format!(
-            "paid       {amount}\nsender     {sender}  {sender_address}\n\
+            "{label:<11}{amount}\nsender     {sender}  {sender_address}\n\
              recipient  {recipient}  {recipient_address}\n\
              reference  {reference}\nid         {id}\nheight     {height}"
         ),

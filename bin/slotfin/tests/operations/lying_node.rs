@@ -1,4 +1,4 @@
-//! A node that alters its answers cannot make a command pay more than once.
+//! A node that alters its answers cannot make a command pay more than once, or lose a receipt.
 
 use std::sync::{
     Arc,
@@ -9,6 +9,7 @@ use serde_json::{from_str, json};
 use slotfin_types::Receipt;
 
 use crate::{
+    network::RETRY_FLAG,
     proxy::{Proxy, Request},
     single_node::SingleNode,
 };
@@ -50,4 +51,15 @@ fn a_receipt_with_a_forged_signature_causes_no_second_payment() {
             });
         }
     });
+}
+
+#[test]
+fn a_fetched_receipt_replaces_no_earlier_one() {
+    let network = &SingleNode::start("");
+    let result = network.expect_success("pay --devnet-wallet 0 --to @1 --amount 5 --wait @node");
+    let command = format!("receipt fetch {} --out receipt.json", result["id"].as_str().unwrap());
+    network.expect_success(&format!("{command} @node"));
+    let proxy = start_altering_proxy(network);
+    network.expect_success(&format!("{command} {} {RETRY_FLAG}", proxy.node_flag));
+    network.expect_success("receipt verify receipt.json --genesis genesis.json");
 }

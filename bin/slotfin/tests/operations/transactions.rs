@@ -11,7 +11,7 @@ use slotfin_types::{SignedTransaction, api::ErrorCode};
 
 use crate::{
     network::RETRY_FLAG,
-    proxy::{Proxy, Request, create_refusal},
+    proxy::{Proxy, Request, create_refusal, replace_fields},
     single_node::{SUPPLY, SingleNode, get_address},
 };
 
@@ -185,7 +185,11 @@ fn the_issuer_mints_recovers_a_frozen_wallet_and_burns() {
     let [frozen_row, other_row] = [1, 20].map(|index| format!("{},5\n", get_address(index)));
     let payroll = "pay --devnet-wallet 0 --file payroll.csv --name may @node";
     network.write_file("payroll.csv", &format!("to,amount\n{other_row}{frozen_row}"));
-    network.expect_output(payroll, 1, "row 2 (pay 5 to @1");
+    for flag in ["--dry-run", ""] {
+        network.expect_output(&format!("{payroll} {flag}"), 1, "row 2 (pay 5 to @1");
+    }
+    let frozen_payer = payroll.replace("wallet 0", "wallet 1");
+    network.expect_output(&format!("{frozen_payer} --dry-run"), 1, "the payer is frozen");
     network.write_file("payroll.csv", &format!("to,amount\n{other_row}"));
     network.expect_success(payroll);
 
@@ -199,4 +203,69 @@ fn the_issuer_mints_recovers_a_frozen_wallet_and_burns() {
     );
     assert_eq!(get_supply(), Ok(SUPPLY + 900));
     network.expect_output("statement @30 @node", 0, ",mint,");
+}
+
+#[test]
+fn a_used_name_does_not_confirm_a_freeze_or_signers_that_were_undone() {
+    let network = &SingleNode::start("");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let command = "set-signers --threshold 1 --from @2 --devnet-wallet 2 @node";
+            let first = format!("{command} @2 @21 --name first");
+            network.expect_success(&first);
+            network.expect_success(&first);
+            network.expect_success(&format!("{command} @2 --name second"));
+            network.expect_output(&first, 1, "a later transaction has undone it");
+        });
+        network.apply_change("--issuer @30 --compliance @31");
+    });
+    let [freeze, unfreeze] = ["freeze", "unfreeze"]
+        .map(|action| format!("issuer {action} @1 --name {action} --devnet-wallet 31 @node"));
+    network.expect_success(&freeze);
+    network.expect_success(&freeze);
+    network.expect_success(&unfreeze);
+    network.expect_output(&freeze, 1, "\"freeze @1\" has applied once");
+
+    // A node that lags shows the account as it was before the last transaction.
+    let proxy = Proxy::start(&network.api_address, async |request: Request| {
+        let is_lane = request.uri.path().contains("/lanes/");
+        let fields = if is_lane { json!({}) } else { json!({ "is_frozen": true, "height": 0 }) };
+        replace_fields(request.forward_to_node().await, fields)
+    });
+    network.expect_success(&unfreeze.replace("@node", &format!("{} @node", proxy.node_flag)));
+}
+
+#[test]
+fn the_receipt_of_a_seizure_is_not_shown_as_a_payment() {
+    let network = &SingleNode::start("");
+    network.apply_change("--issuer @30 --compliance @31");
+    network.expect_success("issuer freeze @1 --devnet-wallet 31 @node");
+    let order = format!("--amount 600 --reference {:032}", 42);
+    let seizure = format!("issuer seize @1 {order} --name theft --devnet-wallet 30 @node");
+    let id = network.expect_success(&seizure)["id"].take();
+    network.expect_success(&format!("receipt fetch {} --out r.json @node", id.as_str().unwrap()));
+    let command = format!("receipt verify r.json --genesis genesis.json {order}");
+    let result = network.expect_success(&command);
+    assert_eq!([&result["kind"], &result["transaction_id"]], [&json!("seize"), &id]);
+    network.expect_output(&command, 0, "seized     600");
+}
+
+#[test]
+fn a_draft_is_submitted_without_the_signature_of_a_replaced_key() {
+    let network = &SingleNode::start("");
+    let mut indexes = [21, 22, 23];
+    indexes.sort_by_key(|index| WalletKey::derive_devnet(*index).get_account());
+    let [replaced, second, third] = indexes;
+    let flags = format!("--from @0 --devnet-wallet {second} --devnet-wallet {third} @node");
+    network.expect_success(&format!(
+        "set-signers @21 @22 @23 --threshold 2 --name first {flags} --devnet-wallet 0"
+    ));
+    network.expect_success(&format!(
+        "pay --to @20 --amount 5 --name invoice --draft pay.json {flags} --devnet-wallet {replaced}"
+    ));
+    network.expect_success(&format!(
+        "set-signers @{second} @{third} @24 --threshold 2 --name second {flags}"
+    ));
+    network.expect_success("draft submit pay.json @node");
+    assert_eq!(network.get_balance(20), 5);
 }

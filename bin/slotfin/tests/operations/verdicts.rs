@@ -168,6 +168,16 @@ fn a_node_url_with_credentials_and_without_a_scheme_is_refused() {
 }
 
 #[test]
+fn an_archive_url_without_a_scheme_is_refused_without_its_password() {
+    let command = format!("receipt fetch {:064} --archive user:secret@127.0.0.1:1/archive", 7);
+    let (code, text) = run_command(&mut FixtureNetwork::new().build_command(&command));
+    assert!(
+        code == Some(1) && text.contains("URL is invalid") && !text.contains("secret"),
+        "{text}"
+    );
+}
+
+#[test]
 fn a_receipt_is_not_compared_with_an_order_without_its_reference() {
     let network = FixtureNetwork::new();
     let payment = network.read_json("receipt.json")["payment"].take();

@@ -7,6 +7,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { normalizeAccount } from "../account.js";
 import { normalizeKey, parseHex, parseInteger } from "../hex.js";
+import { EXPIRY_SLOT_COUNT } from "../settlement.js";
 import {
   advanceLane,
   checkOperations,
@@ -43,18 +44,26 @@ export interface DraftFile {
   signatures: Record<Hex, Hex[]>;
 }
 
+/** The sets whose thresholds the signers of `operations` must meet: `current`, and a new one. */
+function listSignerSets(current: SignerSet, operations: Operation[]): SignerSet[] {
+  return [current, ...operations.filter((operation) => "keys" in operation).slice(0, 1)];
+}
+
+function meetsThresholds(sets: SignerSet[], keys: Hex[]): boolean {
+  return sets.every((set) => keys.filter((key) => set.keys.includes(key)).length >= set.threshold);
+}
+
 /** The minimal subsets of keys that may send `operations` for an account with the signers `current`. */
 export function listSignerSubsets(
   current: SignerSet,
   operations: Operation[],
   candidates?: Hex[],
 ): Hex[][] {
-  const sets = [current, ...operations.filter((operation) => "keys" in operation).slice(0, 1)];
+  const sets = listSignerSets(current, operations);
   const keys = [...new Set(sets.flatMap((set) => set.keys.slice(0, MAX_SIGNER_KEYS)))]
     .filter((key) => candidates?.includes(key) ?? true)
     .sort();
-  const isSufficient = (subset: Hex[]) =>
-    sets.every((set) => subset.filter((key) => set.keys.includes(key)).length >= set.threshold);
+  const isSufficient = (subset: Hex[]) => meetsThresholds(sets, subset);
   const isMinimal = (subset: Hex[]) =>
     subset.every((_, index) => !isSufficient(subset.toSpliced(index, 1)));
   return Array.from({ length: 2 ** keys.length }, (_, mask) =>
@@ -129,6 +138,23 @@ export class Draft implements LaneSigner {
     );
   }
 
+  /**
+   * A copy with only the signatures of a complete subset that the sender's `current` signers accept,
+   * because a key may have been replaced since it signed. Without one, it has them all.
+   */
+  selectSignatures(current: SignerSet): Draft {
+    const sets = listSignerSets(current, this.terms.operations);
+    const isUsable = (key: Hex) =>
+      this.#signatures.has(key) && sets.some((set) => set.keys.includes(key));
+    const subset = this.terms.signer_subsets.find(
+      (keys) => keys.every(isUsable) && meetsThresholds(sets, keys),
+    );
+    const copy = new Draft({ version: 1, terms: this.terms, signatures: {} });
+    for (const [key, list] of this.#signatures)
+      if (subset?.includes(key) ?? true) copy.#signatures.set(key, list);
+    return copy;
+  }
+
   toJSON(): DraftFile {
     return { version: 1, terms: this.terms, signatures: Object.fromEntries(this.#signatures) };
   }
@@ -192,7 +218,7 @@ export class Draft implements LaneSigner {
     if (!subset) throw new RangeError("the draft lacks signatures");
     if (chainId !== chain_id)
       throw new RangeError(`the draft has chain_id ${chain_id}, but the nodes have ${chainId}`);
-    if (minExpirySlot > last_expiry_slot)
+    if (minExpirySlot - EXPIRY_SLOT_COUNT > last_expiry_slot)
       throw new RangeError(`the draft has expired: its last_expiry_slot is ${last_expiry_slot}`);
     const templateIndex = this.#templates.findIndex(
       (template) =>
@@ -203,7 +229,8 @@ export class Draft implements LaneSigner {
         `the draft has no transaction that fits lane_count ${position.count} and the chain's limits`,
       );
     const expiryIndex = Math.ceil(
-      Math.max(0, minExpirySlot - first_expiry_slot) / EXPIRY_INTERVAL_SLOTS,
+      Math.max(0, Math.min(minExpirySlot, last_expiry_slot) - first_expiry_slot) /
+        EXPIRY_INTERVAL_SLOTS,
     );
     return attachSignatures(
       chainId,

@@ -15,7 +15,7 @@ use slotfin_types::{
 };
 
 use super::{LanePosition, LaneSigner, take_prefix};
-use crate::{TransactionWithId, check_accounts};
+use crate::{TransactionWithId, check_accounts, payments::EXPIRY_SLOT_COUNT};
 
 const FORMAT_VERSION: u32 = 1;
 /// Two expiry slots are always between 15 and 150 slots ahead: one to send, and one to replace it.
@@ -44,7 +44,7 @@ pub struct DraftTerms {
 }
 
 /// Operations that collect their signatures in a JSON file. A [`LaneWriter`](crate::LaneWriter)
-/// submits them, with the draft as its signer.
+/// submits them, with [`Draft::select_signatures`] as its signer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "DraftFile", into = "DraftFile")]
 pub struct Draft {
@@ -90,6 +90,24 @@ pub enum DraftError {
     DifferentTerms,
 }
 
+/// The sets whose thresholds the signers of `operations` must meet: a new one, and `current`.
+fn list_signer_sets<'a>(current: &'a SignerSet, operations: &'a [Operation]) -> Vec<&'a SignerSet> {
+    let new_set = operations.iter().find_map(|operation| match operation {
+        Operation::SetSigners(set) => Some(set),
+        _ => None,
+    });
+    Vec::from_iter(new_set.into_iter().chain([current]))
+}
+
+fn meets_thresholds<'a>(
+    sets: &[&SignerSet],
+    keys: impl Iterator<Item = &'a AccountKey> + Clone,
+) -> bool {
+    sets.iter().all(|set| {
+        keys.clone().filter(|key| set.keys.contains(key)).count() >= set.threshold.into()
+    })
+}
+
 impl DraftTerms {
     /// The minimal subsets of `candidates` that may send `operations` for an account with the signers
     /// `current`. Without candidates, all keys of that set and of a new one are candidates.
@@ -98,11 +116,7 @@ impl DraftTerms {
         operations: &[Operation],
         candidates: &[AccountKey],
     ) -> Vec<Vec<AccountKey>> {
-        let new_set = operations.iter().find_map(|operation| match operation {
-            Operation::SetSigners(set) => Some(set),
-            _ => None,
-        });
-        let sets = Vec::from_iter(new_set.into_iter().chain([current]));
+        let sets = list_signer_sets(current, operations);
         let mut keys = Vec::from_iter(
             sets.iter().flat_map(|set| set.keys.iter().take(SignerSet::MAX_KEYS).copied()),
         );
@@ -110,12 +124,8 @@ impl DraftTerms {
         keys.sort_unstable();
         keys.dedup();
         let list_indexes = |mask: u32| (0..keys.len()).filter(move |index| mask >> index & 1 == 1);
-        let is_sufficient = |mask: u32| {
-            sets.iter().all(|set| {
-                let members = list_indexes(mask).filter(|&index| set.keys.contains(&keys[index]));
-                members.count() >= set.threshold.into()
-            })
-        };
+        let is_sufficient =
+            |mask: u32| meets_thresholds(&sets, list_indexes(mask).map(|index| &keys[index]));
         (1..1 << keys.len())
             .filter(|&mask| is_sufficient(mask))
             .filter(|&mask| list_indexes(mask).all(|index| !is_sufficient(mask ^ 1 << index)))
@@ -217,6 +227,20 @@ impl Draft {
             .find(|subset| subset.iter().all(|key| self.has_signed(key)))
     }
 
+    /// A copy with only the signatures of a complete subset that the sender's `current` signers
+    /// accept, because a key may have been replaced since it signed. Without one, it has them all.
+    pub fn select_signatures(&self, current: &SignerSet) -> Self {
+        let sets = list_signer_sets(current, &self.terms.operations);
+        let is_member = |key| sets.iter().any(|set| set.keys.contains(key));
+        let subset = self.terms.signer_subsets.iter().find(|subset| {
+            subset.iter().all(|key| self.has_signed(key) && is_member(key))
+                && meets_thresholds(&sets, subset.iter())
+        });
+        let mut copy = self.clone();
+        copy.signatures.retain(|key, _| subset.is_none_or(|subset| subset.contains(key)));
+        copy
+    }
+
     fn create_variant(
         &self,
         subset: &[AccountKey],
@@ -303,12 +327,13 @@ impl LaneSigner for Draft {
     ) -> Result<TransactionWithId, String> {
         let terms = &self.terms;
         let subset = self.find_complete_subset().ok_or("the draft lacks signatures")?;
+        let current_slot = min_expiry_slot.saturating_sub(EXPIRY_SLOT_COUNT as u32);
         if *chain_id != terms.chain_id {
             return Err(format!(
                 "the draft has chain_id {}, but the nodes have {chain_id}",
                 terms.chain_id
             ));
-        } else if min_expiry_slot > terms.last_expiry_slot {
+        } else if current_slot > terms.last_expiry_slot {
             return Err(format!(
                 "the draft has expired: its last_expiry_slot is {}",
                 terms.last_expiry_slot
@@ -326,6 +351,7 @@ impl LaneSigner for Draft {
             )
         })?;
         let expiry_index = min_expiry_slot
+            .min(terms.last_expiry_slot)
             .saturating_sub(terms.first_expiry_slot)
             .div_ceil(EXPIRY_INTERVAL_SLOTS) as usize;
         let signatures = subset.iter().map(|key| {

@@ -8,23 +8,19 @@ mod draft;
 mod model;
 #[cfg(test)]
 mod model_tests;
+mod name;
 mod network;
 mod writer;
 
-use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use slotfin_types::{AccountKey, Hash, LaneId, MAX_TRANSACTION_ENTRIES, Operation, Transaction};
 
 pub use self::{
     draft::{Draft, DraftError, DraftTerms},
+    name::normalize_lane_name,
     writer::{LaneError, LaneOptions, LaneProgress, LaneWriter, Rejection},
 };
 use crate::{TransactionSigner, TransactionWithId};
-
-/// `name` trimmed, in lower case and in Unicode's form NFC, so that two spellings of a name pay once.
-pub fn normalize_lane_name(name: &str) -> String {
-    ComposingNormalizerBorrowed::new_nfc().normalize(&name.trim().to_lowercase()).into_owned()
-}
 
 /// A lane after `count` operations. An outbox stores it with its last confirmed row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +38,7 @@ impl LanePosition {
     pub const NONE: Self = Self { lane: LaneId::NONE, count: 0, digest: Hash([0; 32]) };
 
     /// The start of the lane called `name`, after [`normalize_lane_name`], as for the command line's `--name`.
+    /// For a name that a person types, use [`Client::get_lane_start`](crate::Client::get_lane_start).
     pub fn from_name(name: &str) -> Self {
         Self { lane: LaneId::from_name(&normalize_lane_name(name)), ..Self::NONE }
     }
@@ -80,7 +77,8 @@ pub trait LaneSigner: Sync {
     fn get_sender(&self) -> AccountKey;
 
     /// A transaction at `position` with a non-empty prefix of `operations`, which expires at or
-    /// after `min_expiry_slot`. The error says why there is none.
+    /// after `min_expiry_slot`, 15 slots from now, or else as late as the signer can. The error says why
+    /// there is none.
     fn sign_prefix(
         &self,
         chain_id: &Hash,
@@ -115,16 +113,5 @@ impl LaneSigner for TransactionSigner {
         let prefix = take_prefix(operations, self.get_keys().len());
         (self.sign_operations(chain_id, min_expiry_slot, position, prefix))
             .map_err(|error| error.to_string())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn case_spaces_and_unicode_forms_do_not_change_a_lane() {
-        let position = LanePosition::from_name("\u{85} MA\u{308}RZ\n");
-        assert_eq!(position.lane, LaneId::from_name("m\u{e4}rz"));
     }
 }

@@ -345,6 +345,17 @@ fn each_variant_of_a_draft_has_valid_signatures() {
 }
 
 #[test]
+fn a_draft_is_valid_through_its_last_expiry_slot() {
+    let draft = sign_copies([1, 2]);
+    let DraftTerms { position, operations, .. } = draft.get_terms();
+    let sign_in_slot = |slot: u32| draft.sign_prefix(&CHAIN_ID, slot + 15, *position, operations);
+    let variant = sign_in_slot(5_415).unwrap().signed;
+    slotfin_crypto::verify_transaction(&CHAIN_ID, &variant).unwrap();
+    assert_eq!(variant.transaction.expiry_slot, 5_415);
+    assert!(sign_in_slot(5_416).unwrap_err().contains("the draft has expired"));
+}
+
+#[test]
 fn an_altered_draft_and_a_foreign_key_are_refused() {
     let mut draft = sign_copies([1, 2]);
     let text = serde_json::to_string(&draft).unwrap();

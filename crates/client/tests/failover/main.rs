@@ -5,7 +5,7 @@ mod shared_cases;
 mod slow_nodes;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     convert::Infallible,
     sync::{
         Arc, Mutex,
@@ -28,7 +28,7 @@ use slotfin_client::{
     Client, ClientError, ClientOptions, Cursor, SignedPayment, SubmitError, WalletKey,
 };
 use slotfin_types::{
-    AccountKey, Hash, Height, Payment, PaymentId, Reference,
+    AccountKey, Hash, Height, MAX_EXPIRY_SLOTS, Operation, Payment, PaymentId, Reference,
     api::{ErrorCode, PaymentResponse, PaymentStatus},
 };
 use tokio::{net::TcpListener, time::timeout};
@@ -334,6 +334,23 @@ async fn a_recipient_that_no_wallet_has_is_refused() {
     let (client, wallet) = (start_nodes([Router::new()]).await, WalletKey::derive_devnet(0));
     let result = client.sign_payment(&wallet, AccountKey([2; 32]), 1, Reference::default()).await;
     assert!(matches!(result, Err(ClientError::InvalidRecipient(_))));
+}
+
+#[tokio::test]
+async fn equal_transfers_of_separate_calls_are_separate_payments() {
+    let (client, wallet) = (start_nodes([Router::new()]).await, WalletKey::derive_devnet(0));
+    let (recipient, amount, reference) = (wallet.get_account(), 1, Reference::default());
+    let (signer, mut ids) = (wallet.clone().into(), HashSet::new());
+    let operations = [Operation::Transfer { recipient, amount, reference }];
+    for _ in 0..128 {
+        let payment = client.clone().sign_payment(&wallet, recipient, amount, reference).await;
+        let transaction = client.sign_transaction(&signer, &operations).await;
+        ids.extend([payment.unwrap().id, transaction.unwrap().id]);
+    }
+    assert_eq!(ids.len(), 256);
+    assert!(ids.iter().all(|id| id.get_expiry_slot().0 < 1_027 + MAX_EXPIRY_SLOTS));
+    let result = client.sign_payment(&wallet, recipient, amount, reference).await;
+    assert!(result.is_err_and(|error| error.to_string().contains("the next 128 expiry slots")));
 }
 
 /// Refuses the amount 7, and finalizes half of the awaited payments with each answer.

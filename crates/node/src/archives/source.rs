@@ -30,7 +30,11 @@ struct HttpSource {
 /// The base URL if `location` is one, and `None` for a directory.
 fn parse_url(location: &str) -> anyhow::Result<Option<String>> {
     ensure!(!location.trim().is_empty(), "it is empty, expected a URL or a directory");
-    match location.contains("://").then(|| normalize_url(location)).transpose() {
+    // `user:password@host` would be a directory, which errors quote.
+    let has_credentials = (location.split_once(':'))
+        .is_some_and(|(user, rest)| !user.contains('/') && rest.contains('@'));
+    match (location.contains("://") || has_credentials).then(|| normalize_url(location)).transpose()
+    {
         Ok(url) => Ok(url),
         // The error omits `location`: in an invalid URL, any part may be the password.
         Err(_) => bail!(

@@ -25,6 +25,9 @@ pub struct AllowanceResponse {
     pub height: Height,
     /// The distinct `recipients` that have no account, and get none from a pending payment.
     pub new_account_count: u64,
+    /// The `recipients` that are frozen, so that a payment to them is declined.
+    #[serde(default)]
+    pub frozen_recipients: Vec<AccountKey>,
     /// The accounts that the sender may create with its finalized balance.
     pub available_count: u64,
     /// The same once `total` has left that balance. Payments in several blocks can count on this many.

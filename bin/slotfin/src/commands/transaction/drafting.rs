@@ -84,6 +84,10 @@ impl DraftRequest {
             "the operations need {} transactions, so they cannot be atomic",
             draft.count_transactions()
         );
+        // The account may be funded while the draft is signed.
+        if let Err(error) = run.check_funds().await {
+            eprintln!("warning: `slotfin draft submit` would now fail: {error:#}");
+        }
         signer.get_keys().iter().try_for_each(|key| draft.add_signatures(key))?;
         write_draft(&self.path, &draft)?;
         print_draft(&draft, status.genesis_time_ms, status.slot_duration_ms, output)

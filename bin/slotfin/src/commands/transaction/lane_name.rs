@@ -3,7 +3,8 @@
 
 use std::str::FromStr;
 
-use slotfin_client::{LanePosition, normalize_lane_name};
+use anyhow::Context as _;
+use slotfin_client::{Client, LanePosition, normalize_lane_name};
 use slotfin_types::{AccountKey, Reference, hash_parts};
 
 const MAX_NAME_BYTES: usize = 256;
@@ -30,6 +31,15 @@ impl LaneName {
     /// The start of this name's lane.
     pub fn to_position(&self) -> LanePosition {
         LanePosition::from_name(&self.0)
+    }
+
+    /// [`Self::to_position`] for a command that signs; see [`Client::get_lane_start`].
+    pub async fn resolve_start(
+        &self,
+        client: &Client,
+        sender: AccountKey,
+    ) -> anyhow::Result<LanePosition> {
+        client.get_lane_start(sender, &self.0).await.context("nothing was sent")
     }
 
     /// The reference of an operation that has none. `pay --file --repeat NAME` of release 353a9c9

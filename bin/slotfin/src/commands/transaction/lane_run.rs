@@ -2,14 +2,16 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use slotfin_client::{
-    Client, LaneError, LaneOptions, LanePosition, LaneProgress, LaneSigner, LaneWriter,
+    Client, ClientError, LaneError, LaneOptions, LanePosition, LaneProgress, LaneSigner,
+    LaneWriter, VerificationError,
 };
-use slotfin_types::{AccountKey, Height, Operation};
+use slotfin_types::{AccountKey, Height, Operation, api::ErrorCode};
 
 use super::{
-    SettlementOptions,
+    SettlementOptions, check_requested_state,
+    funds::{Shortfall, find_shortfall},
     summary::{MISMATCH_ADVICE, Summary, Totals},
 };
 use crate::commands::trust_options::KeptCheckpoint;
@@ -53,7 +55,7 @@ impl<'a> LaneRun<'a> {
     }
 
     /// Reads the lane again, as of `min_height` or later.
-    pub async fn read_lane(&self, min_height: Height) -> anyhow::Result<()> {
+    async fn read_lane(&self, min_height: Height) -> anyhow::Result<()> {
         self.writer.read_progress(min_height).await.map(drop).map_err(|error| {
             let context = match error {
                 LaneError::Mismatch(_) => format!("nothing was sent. {MISMATCH_ADVICE}"),
@@ -80,8 +82,36 @@ impl<'a> LaneRun<'a> {
         Totals::new(self.operations, self.get_remaining())
     }
 
+    /// Fails if the chain would apply only a part of the remaining rows of a payroll.
+    pub async fn check_funds(&self) -> anyhow::Result<()> {
+        while !self.is_atomic && !self.get_remaining().is_empty() {
+            let (progress, is_new_lane) =
+                (self.writer.get_progress(), self.get_position().count == 0);
+            let shortfall =
+                find_shortfall(self.client, self.sender, self.operations, progress, is_new_lane);
+            let (height, error) = match shortfall.await {
+                Ok(None) => break,
+                Ok(Some(Shortfall { message, height })) => (height, anyhow!(message)),
+                Err(error) => {
+                    let message = format!(
+                        "an earlier command may have paid, so repeat this one; cannot read the \
+                         payer's balance and allowance: {error}"
+                    );
+                    (Height(0), LaneError::Undecided(message).into())
+                }
+            };
+            // An earlier command's rows may have applied since the lane was read.
+            self.read_lane(height).await?;
+            if self.writer.get_progress().applied_count == progress.applied_count {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
     /// Sends the remaining operations, and prints a summary.
     pub async fn write_operations(self) -> anyhow::Result<ExitCode> {
+        self.check_funds().await.context("nothing was sent")?;
         let totals = self.compute_totals();
         let mut result = match self.get_remaining() {
             [] => Ok(self.writer.get_progress()),
@@ -93,9 +123,24 @@ impl<'a> LaneRun<'a> {
         if let Ok(progress) = result
             && let Err(error) = self.verify_completion(progress).await
         {
+            // A repetition would fail in the same way.
+            let is_lasting =
+                matches!(error.downcast_ref(), Some(VerificationError::BeforeCheckpoint(..)))
+                    || error.downcast_ref().and_then(ClientError::get_code)
+                        == Some(ErrorCode::Pruned);
             let message =
                 format!("the nodes report all rows as finalized, but do not prove it: {error:#}");
+            if is_lasting {
+                bail!(LaneError::Undecided(format!(
+                    "{message}. The transaction is too old for --genesis. Check it with `slotfin receipt \
+                     fetch --archive` and `slotfin receipt verify --allow-retired-keys`, or omit --genesis \
+                     with a node that you trust. Do not pay with another --name"
+                )));
+            }
             result = Err(LaneError::Undecided(message));
+        }
+        if let Ok(LaneProgress { height, .. }) = result {
+            check_requested_state(self.client, self.sender, self.operations, height).await?;
         }
         let summary =
             Summary::new(totals, self.writer.get_progress(), self.operations, result.err());
@@ -117,10 +162,12 @@ impl<'a> LaneRun<'a> {
     async fn verify_completion(&self, progress: LaneProgress) -> anyhow::Result<()> {
         let Some(trust) = self.options.get_trust() else { return Ok(()) };
         let id = progress.last_transaction_id.context("the lane has no last_transaction_id")?;
-        let receipt = self.client.fetch_receipt(id).await?;
+        let context = || format!("transaction {id}");
+        let receipt = self.client.fetch_receipt(id).await.with_context(context)?;
         let kept = KeptCheckpoint::new(self.options.state_directory.clone());
-        let transaction =
-            trust.run_verifier(&kept, |verifier| verifier.verify_transaction(&receipt))??;
+        let transaction = trust
+            .run_verifier(&kept, |verifier| verifier.verify_transaction(&receipt))?
+            .with_context(context)?;
         let expected = (self.sender, self.start.add_operations(self.operations));
         let actual = (transaction.sender, LanePosition::after_transaction(&transaction));
         ensure!(actual == expected, "transaction {id} does not end with these rows");

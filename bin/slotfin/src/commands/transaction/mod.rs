@@ -3,9 +3,11 @@
 
 mod drafting;
 mod equal_commands;
+mod funds;
 mod lane_name;
 mod lane_run;
 mod options;
+mod requested_state;
 mod summary;
 
 use std::process::ExitCode;
@@ -15,8 +17,9 @@ use slotfin_client::{
     Client, ClientError, LanePosition, SubmitError, TransactionSigner, TransactionWithId,
     check_accounts,
 };
-use slotfin_types::{AccountKey, Hash, Operation, PaymentId};
+use slotfin_types::{AccountKey, Hash, Operation, PaymentId, api::PaymentStatus};
 
+use self::requested_state::check_requested_state;
 pub use self::{
     equal_commands::SigningAttempts,
     lane_name::LaneName,
@@ -49,7 +52,7 @@ pub fn send_operations(
         check_accounts(&operations).map_err(ClientError::InvalidRecipient)?;
         options.settlement.nodes.run_with_client(async |client| match options.get_name() {
             Some(name) => {
-                let start = name.to_position();
+                let start = name.resolve_start(&client, signer.get_account()).await?;
                 let run =
                     LaneRun::start(&client, &options.settlement, &signer, start, &operations, true);
                 options.finish_run(&client, &signer, run.await?).await
@@ -97,6 +100,9 @@ async fn settle_without_lane(
         Err(SubmitError::Undecided(id, cause)) => report_undecided(id, cause),
         result => result?,
     };
+    if let (PaymentStatus::Finalized, Some(height)) = (response.status, response.height) {
+        check_requested_state(client, signer.get_account(), operations, height).await?;
+    }
     options.output.print_payment(&response, true)
 }
 
