@@ -20,6 +20,10 @@ pub(crate) const MAX_HEADER_COUNT: u32 = 2_048;
 /// The number of payments in each part of a body but the last (316 KiB).
 const PART_PAYMENT_COUNT: u32 = 2_048;
 
+slotfin_types::define_list_limit!(header_list, MAX_HEADER_COUNT as usize);
+slotfin_types::define_list_limit!(part_list, PART_PAYMENT_COUNT as usize);
+slotfin_types::define_list_limit!(chunk_list, DifferencePart::MAX_CHUNKS);
+
 /// How bodies are divided into parts.
 #[derive(Clone, Copy)]
 pub(crate) struct PartLayout {
@@ -213,17 +217,21 @@ impl EpochUpdate {
 pub(crate) struct HeaderRun {
     pub request: HeadersRequest,
     /// Children first.
+    #[ssz(with = "header_list")]
     pub headers: Vec<BlockHeader>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct BodyPart {
     pub request: BodyRequest,
+    #[ssz(with = "part_list")]
     pub payments: Vec<Payment>,
+    #[ssz(with = "part_list")]
     pub outcomes: Vec<Outcome>,
     /// Replaces the last payment in the last part of a terminal block.
     pub change: Option<Arc<SignedChange>>,
     /// In part 0 of a body with several parts: the Merkle root of each part.
+    #[ssz(with = "part_list")]
     pub part_roots: Vec<Hash>,
     pub proof: Option<CertifiedCheckpoint>,
 }
@@ -241,6 +249,7 @@ pub(crate) struct Redirect {
 pub(crate) struct StatePart {
     pub request: StateRequest,
     pub height: Height,
+    #[ssz(with = "chunk_list")]
     pub chunks: Vec<Vec<u8>>,
 }
 
@@ -386,6 +395,16 @@ mod tests {
                 chunks: vec![vec![rng.random(); count]; count],
             })),
         ]
+    }
+
+    #[test]
+    fn a_state_part_has_at_most_eight_chunks() {
+        for chunk_count in [8, 9, 1_500_000] {
+            let (request, height) = Default::default();
+            let part = StatePart { request, height, chunks: vec![vec![0]; chunk_count] };
+            let packet = Message::State(part.into()).into_packet(Topic::Blocks, Slot(0));
+            assert_eq!(Message::from_packet(&packet).is_some(), chunk_count == 8);
+        }
     }
 
     #[test]

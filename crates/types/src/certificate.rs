@@ -11,9 +11,12 @@ use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    Bitfield, BlsSignature, Checkpoint, Epoch, JobShape, Membership, PROOF_BYTES, Packet,
+    Bitfield, BlsSignature, Checkpoint, Epoch, Genesis, JobShape, Membership, PROOF_BYTES, Packet,
     ProverProfile, RAW_VOTE_BYTES, Stake, ValidatorIndex, Vote,
 };
+
+crate::define_list_limit!(piece_list, Certificate::MAX_PIECE_COUNT);
+crate::define_list_limit!(repeat_list, Genesis::MAX_VALIDATORS);
 
 /// A value whose signatures were checked, or that this node produced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +58,7 @@ pub struct Proof {
     /// The sum of the signers' signatures, with multiplicity.
     pub signature: BlsSignature,
     /// Multiplicities above one, in ascending validator order.
+    #[ssz(with = "repeat_list")]
     pub repeats: Vec<Repeat>,
 }
 
@@ -222,10 +226,19 @@ pub enum CertificateError {
 )]
 pub struct Certificate {
     /// The partials.
+    #[ssz(with = "piece_list")]
     pub pieces: Vec<PartialCertificate>,
 }
 
 impl Certificate {
+    /// The most pieces in any validator set.
+    pub const MAX_PIECE_COUNT: usize =
+        Self::count_max_pieces(Genesis::MAX_NODES, Genesis::MAX_VALIDATORS);
+
+    const fn count_max_pieces(host_count: usize, validator_count: usize) -> usize {
+        32 + 2 * host_count + validator_count / 256
+    }
+
     /// The epoch whose validators signed; `None` without partials.
     pub fn get_epoch(&self) -> Option<Epoch> {
         Some(self.pieces.first()?.vote.target.round.to_epoch())
@@ -235,7 +248,7 @@ impl Certificate {
     /// piece for each host and each 256 validators, and one entry for each validator.
     fn compute_count_limits(membership: &Membership) -> [usize; 2] {
         let validator_count = membership.validator_count();
-        [32 + 2 * membership.count_hosts() + validator_count / 256, 2 * validator_count]
+        [Self::count_max_pieces(membership.count_hosts(), validator_count), 2 * validator_count]
     }
 
     /// Checks that a certificate may consist of all of `pieces`.

@@ -17,6 +17,13 @@ define_bytes! {
     ChangeSignature(64)
 }
 
+crate::define_list_limit!(node_list, crate::Genesis::MAX_NODES);
+crate::define_list_limit!(
+    validator_list,
+    Change::MAX_BYTES / <ValidatorEntry as ssz::Decode>::ssz_fixed_len()
+);
+crate::define_list_limit!(parameter_list, 1_024);
+
 /// The name of a node or of a parameter.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
@@ -80,6 +87,7 @@ pub struct NodeUpdate {
     /// Approves later changes.
     pub operator_key: OperatorKey,
     /// All validators that the node hosts. The first signs its proposals.
+    #[ssz(with = "validator_list")]
     pub validators: Vec<ValidatorEntry>,
 }
 
@@ -109,10 +117,13 @@ pub struct Change {
     /// The last slot whose block may hold the change.
     pub expiry_slot: Slot,
     /// The leaving nodes, in ascending order.
+    #[ssz(with = "node_list")]
     pub removed_nodes: Vec<NodeIndex>,
     /// The changed and the joining nodes, in ascending index order.
+    #[ssz(with = "node_list")]
     pub nodes: Vec<NodeUpdate>,
     /// The changed parameters, in ascending name order.
+    #[ssz(with = "parameter_list")]
     pub parameters: Vec<ParameterUpdate>,
 }
 
@@ -305,8 +316,10 @@ pub struct SignedChange {
     /// The change.
     pub change: Change,
     /// By operator keys of the current set, in ascending node order.
+    #[ssz(with = "node_list")]
     pub approvals: Vec<NodeSignature>,
     /// By identity keys of the next set, in ascending node order.
+    #[ssz(with = "node_list")]
     pub acceptances: Vec<NodeSignature>,
 }
 

@@ -16,12 +16,15 @@ use crate::{
     SignedChange, Slot, ValidatorSet, merkle,
 };
 
+crate::define_list_limit!(branch_list, u32::BITS as usize);
+
 /// The evidence that an epoch has ended: its validators finalized a block that holds a change.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 pub struct Handover {
     /// The change.
     pub change: SignedChange,
     /// The siblings from the change's leaf to `header.payments_root`, lowest first.
+    #[ssz(with = "branch_list")]
     pub merkle_branch: Vec<Hash>,
     /// The header of the epoch's terminal block.
     pub header: BlockHeader,

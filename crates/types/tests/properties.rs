@@ -213,3 +213,34 @@ fn a_change_raises_the_version_by_one_and_changes_nothing_else() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn a_list_is_decoded_only_up_to_its_maximum_length() {
+    fn check_limit<T: ssz::Encode + ssz::Decode>(max_length: usize, create: impl Fn(usize) -> T) {
+        for length in [max_length, max_length + 1] {
+            let result = T::from_ssz_bytes(&create(length).as_ssz_bytes());
+            let name = std::any::type_name::<T>();
+            assert_eq!(result.is_ok(), length == max_length, "{name} with {length} items");
+        }
+    }
+    let (source, target, signers, node, name, identity, operator_key, signature) =
+        Default::default();
+    let vote = Vote { source, target };
+    let piece = PartialCertificate { vote, signers, signatures: Signatures::Raw(Vec::new()) };
+    let update = NodeUpdate { node, name, identity, operator_key, validators: Vec::new() };
+    let parameter = ParameterUpdate { name: update.name.clone(), value: 0 };
+    check_limit(20_512, |length| Certificate { pieces: vec![piece.clone(); length] });
+    check_limit(8_192, |length| Change {
+        nodes: vec![update.clone(); length],
+        ..Change::default()
+    });
+    check_limit(1_024, |length| Change {
+        parameters: vec![parameter.clone(); length],
+        ..Change::default()
+    });
+    check_limit(8_192, |length| SignedChange {
+        approvals: vec![NodeSignature { node, signature }; length],
+        ..SignedChange::default()
+    });
+    check_limit(1 << 20, |length| Bitfield::from_iter([length - 1]));
+}

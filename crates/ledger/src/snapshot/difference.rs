@@ -32,6 +32,8 @@ pub struct DifferencePart {
 }
 
 impl DifferencePart {
+    /// The most chunks in a part.
+    pub const MAX_CHUNKS: usize = MAX_PAGES_PER_PART as usize;
     /// The most payment ids in a part.
     pub const MAX_IDS: usize = crate::state::SEGMENT_IDS;
 

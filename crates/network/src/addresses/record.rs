@@ -10,12 +10,15 @@ pub(crate) const MAX_ADVERTISED_ADDRESSES: usize = 4;
 /// The longest host name, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 259;
 
+slotfin_types::define_list_limit!(address_list, MAX_ADVERTISED_ADDRESSES);
+
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct AddressRecord {
     pub identity: NodeIdentity,
     /// The signer's clock.
     pub sequence: UnixMs,
     /// Each is `host:port` in ASCII.
+    #[ssz(with = "address_list")]
     addresses: Vec<Vec<u8>>,
     signature: [u8; 64],
 }
