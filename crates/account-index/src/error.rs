@@ -31,21 +31,31 @@ pub enum IndexError {
     Directory(#[from] io::Error),
     #[error("its database panicked")]
     Panicked,
-    #[error("its database has panicked {0} times, and is not opened again until the node restarts")]
-    TooManyPanics(usize),
+    #[error("its database has panicked {0} times, and is opened again in {1} s")]
+    TooManyPanics(usize, u64),
     #[error("its file {0} is corrupt")]
     Corrupt(PathBuf),
     #[error("it does not match the stored block at height {0}")]
     Mismatch(Height),
+    #[error("the block at height {0}, which identifies its chain, cannot be read")]
+    UnreadableBlock(Height),
 }
 
 impl IndexError {
     /// Whether the cause is in the index's files, unlike a full disk or a lack of descriptors.
     pub(crate) fn needs_rebuild(&self) -> bool {
+        !matches!(self, Self::TooManyPanics(..) | Self::UnreadableBlock(_))
+            && !self.has_cause(&RESOURCE_ERRORS)
+    }
+
+    /// Whether the device has failed an operation, which shows no damage unless it recurs.
+    pub(crate) fn is_device_error(&self) -> bool {
+        self.has_cause(&[Errno::IO])
+    }
+
+    fn has_cause(&self, codes: &[Errno]) -> bool {
         let causes = std::iter::successors(Some(self as &dyn Error), |&cause| cause.source());
-        !matches!(self, Self::TooManyPanics(_))
-            && !causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).any(|cause| {
-                Errno::from_io_error(cause).is_some_and(|code| RESOURCE_ERRORS.contains(&code))
-            })
+        (causes.filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?)))
+            .any(|code| codes.contains(&code))
     }
 }

@@ -1,25 +1,20 @@
 //! Keeps the index equal to the stored chain: new blocks, backfill, pruning and rebuilds.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use parking_lot::{Mutex, RwLock};
 use slotfin_storage::{ChainReader, HistoryError};
-use slotfin_types::{
-    Height,
-    statement::{Page, PageRequest},
-};
+use slotfin_types::statement::{Page, PageRequest};
 
 use crate::{
     IndexError,
     directory::{discard_database, prepare_database},
+    failure_history::FailureHistory,
     file_checks::check_files,
     page::PageReader,
     panic_isolation::PanicMonitor,
     store::Store,
 };
-
-/// Each panic leaks the memory, descriptors and threads of one open database.
-const MAX_PANICS: usize = 3;
 
 /// The account index of one chain. One thread calls [`AccountIndex::index_next_block`], and any
 /// number call [`AccountIndex::read_page`].
@@ -32,6 +27,7 @@ pub struct AccountIndex {
     read_error: Mutex<Option<IndexError>>,
     /// The directory of each database that is open, or that a panic has left open.
     monitors: Mutex<Vec<(PathBuf, Arc<PanicMonitor>)>>,
+    failures: Mutex<FailureHistory>,
 }
 
 impl AccountIndex {
@@ -43,6 +39,7 @@ impl AccountIndex {
             store: RwLock::default(),
             read_error: Mutex::default(),
             monitors: Mutex::default(),
+            failures: Mutex::default(),
         }
     }
 
@@ -56,23 +53,32 @@ impl AccountIndex {
     /// Indexes the highest stored block that is not yet covered, and returns whether there was one.
     /// After an error, the next call opens the index again, or starts to rebuild it.
     pub fn index_next_block(&self) -> Result<bool, IndexError> {
+        self.index_next_block_at(Instant::now())
+    }
+
+    /// Like [`AccountIndex::index_next_block`], at the time `now`.
+    pub fn index_next_block_at(&self, now: Instant) -> Result<bool, IndexError> {
         let read_error = self.read_error.lock().take();
-        read_error.map_or_else(|| self.update_store(), Err).or_else(|error| {
+        read_error.map_or_else(|| self.update_store(now), Err).or_else(|error| {
             let store = self.store.write().take();
             drop(store);
             let mut monitors = self.monitors.lock();
             let is_open = monitors.last().is_some_and(|(_, monitor)| monitor.has_panicked());
             monitors.retain(|(_, monitor)| monitor.has_panicked());
-            if error.needs_rebuild() {
+            let mut failures = self.failures.lock();
+            if is_open && !matches!(error, IndexError::TooManyPanics(..)) {
+                failures.record_panic(now);
+            }
+            if failures.record_error(&error, now) {
                 discard_database(&self.directory, is_open)?;
             }
             Err(error)
         })
     }
 
-    fn update_store(&self) -> Result<bool, IndexError> {
+    fn update_store(&self, now: Instant) -> Result<bool, IndexError> {
         let store = self.store.read().clone();
-        let store = store.map_or_else(|| self.open_store(), Ok)?;
+        let store = store.map_or_else(|| self.open_store(now), Ok)?;
         let first_retained_height = self.reader.get_first_retained_height();
         store.prune_below(first_retained_height)?;
         let stored_heights = first_retained_height..self.reader.get_tip().height + 1;
@@ -88,25 +94,25 @@ impl AccountIndex {
         }
     }
 
-    fn open_store(&self) -> Result<Arc<Store>, IndexError> {
+    fn open_store(&self, now: Instant) -> Result<Arc<Store>, IndexError> {
         let (directory, mut monitors) = (prepare_database(&self.directory)?, self.monitors.lock());
         if monitors.iter().any(|(open_directory, _)| *open_directory == directory) {
             return Err(IndexError::Panicked);
         }
-        if monitors.len() >= MAX_PANICS {
-            return Err(IndexError::TooManyPanics(monitors.len()));
-        }
+        self.failures.lock().check_delay(monitors.len(), now)?;
         check_files(&directory)?;
         let monitor = PanicMonitor::new();
         monitors.push((directory.clone(), monitor.clone()));
         let store = Arc::new(Store::open(directory, monitor)?);
-        let read_root =
-            |height: Height| self.reader.read_header(height).map(|header| header.compute_root());
         // After a restore, the chain may be shorter than the indexed one, or another one.
-        if let Some((height, root)) = store.get_coverage().highest_block
-            && read_root(height) != Ok(root)
-        {
-            return Err(IndexError::Mismatch(height));
+        if let Some((height, root)) = store.get_coverage().highest_block {
+            match self.reader.read_header(height) {
+                Ok(header) if header.compute_root() == root => {}
+                Err(HistoryError::Missing) if self.reader.has_read_failure() => {
+                    return Err(IndexError::UnreadableBlock(height));
+                }
+                _ => return Err(IndexError::Mismatch(height)),
+            }
         }
         *self.store.write() = Some(store.clone());
         Ok(store)

@@ -7,6 +7,7 @@
 mod directory;
 mod entry;
 mod error;
+mod failure_history;
 mod file_checks;
 mod index;
 mod page;

@@ -6,6 +6,7 @@ mod support;
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use rusty_fork::rusty_fork_test;
@@ -151,18 +152,54 @@ rusty_fork_test! {
     }
 
     #[test]
-    fn repeated_panics_leak_a_bounded_number_of_databases() {
+    fn repeated_panics_delay_the_next_opening_ever_longer() {
         let fixture = Fixture::new();
-        let index = fixture.chain.create_index();
-        for extension in ["", "1", "2"] {
+        let (index, mut now) = (fixture.chain.create_index(), Instant::now());
+        for (extension, delay_s) in [("", 0), ("1", 0), ("2", 60), ("3", 240)] {
             let directory = fixture.directory.with_extension(extension);
             drop(open_keyspace(&directory));
             fs::create_dir(directory.join("keyspaces/q")).unwrap();
-            assert!(matches!(index.index_next_block(), Err(IndexError::Panicked)));
+            assert!(matches!(index.index_next_block_at(now), Err(IndexError::Panicked)));
             assert!(!directory.exists());
+            for remaining_s in (1..=delay_s).rev() {
+                let result = index.index_next_block_at(now);
+                assert!(matches!(result, Err(IndexError::TooManyPanics(_, left)) if left == remaining_s));
+                now += Duration::from_secs(1);
+            }
         }
-        assert!(matches!(index.index_next_block(), Err(IndexError::TooManyPanics(3))));
+        while index.index_next_block_at(now).unwrap() {}
+        drop(index);
         assert!(read_statement(&fixture.chain) == fixture.expected);
+    }
+
+    /// A read of this process's unmapped first page fails with `EIO`.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn only_repeated_read_errors_cause_a_rebuild() {
+        let fixture = Fixture::new();
+        let (index, (path, _)) = (fixture.chain.create_index(), fixture.list_files("1/current")[0]);
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+        for is_kept in [true, true, false] {
+            assert!(index.index_next_block().unwrap_err().to_string().contains("os error 5"));
+            assert_eq!(path.is_symlink(), is_kept);
+        }
+        drop(index);
+        assert!(read_statement(&fixture.chain) == fixture.expected);
+    }
+
+    #[test]
+    fn a_failed_read_of_its_highest_block_keeps_the_index() {
+        let fixture = Fixture::new();
+        let mut chain = fixture.chain;
+        chain.finalize_block(0);
+        let path = chain.directory.path().join("blocks/00000000/000000000009.block");
+        let (index, saved_path) = (chain.create_index(), path.with_extension("saved"));
+        fs::rename(&path, &saved_path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(matches!(index.index_next_block(), Err(IndexError::UnreadableBlock(Height(9)))));
+        fs::rename(saved_path, path).unwrap();
+        assert_eq!([(); 2].map(|()| index.index_next_block().unwrap()), [true, false]);
     }
 
     /// A kill during the creation of the index leaves it without the file `version`.
