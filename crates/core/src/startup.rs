@@ -49,8 +49,18 @@ pub fn detect_rollback(
     Ok(())
 }
 
-/// [`open_chain`], which saves the proofs of a [`FinalityConflict`].
+/// [`open_chain`], which saves the proofs of a [`FinalityConflict`], and raises the data format once
+/// the chain has loaded.
 pub fn restore_chain(
+    setup: ChainSetup,
+    load_genesis_state: impl FnOnce() -> Result<FinalizedState, String>,
+) -> anyhow::Result<OpenedChain> {
+    let (directory, opened) = (setup.directory.clone(), load_chain(setup, load_genesis_state)?);
+    directory.raise_format()?;
+    Ok(opened)
+}
+
+fn load_chain(
     setup: ChainSetup,
     load_genesis_state: impl FnOnce() -> Result<FinalizedState, String>,
 ) -> anyhow::Result<OpenedChain> {
@@ -77,13 +87,13 @@ impl LockedDirectory {
         Ok(Self(directory))
     }
 
-    /// Raises the data format, and sets the `data_loss` flag as [`detect_rollback`] does.
+    /// Prepares the files for loading the chain, and sets the `data_loss` flag as [`detect_rollback`] does.
     pub fn initialize_files(
         self,
         audited_round: Option<Round>,
     ) -> anyhow::Result<InitializedDirectory> {
         let directory = self.0;
-        directory.initialize_files().context("cannot open data_dir")?;
+        directory.prepare_files().context("cannot open data_dir")?;
         detect_rollback(&directory, audited_round)?;
         let (evidence, evidence_file) = EvidenceStore::open(&directory)?;
         Ok(InitializedDirectory { directory, evidence, evidence_file })
@@ -146,6 +156,7 @@ impl InitializedDirectory {
     }
 
     /// Loads the newest snapshot, or `load_genesis_state`, and replays the blocks and batches after it.
+    /// Only then does it raise the data format.
     pub fn open_cores(
         self,
         setup: CoreSetup,
@@ -158,11 +169,12 @@ impl InitializedDirectory {
         let keys = setup.chain.batch_keys.clone();
         let report_keys = Arc::new(IdentityReportKeys { keys, sets: sets.clone(), node });
         let OpenedChain { chain, executor, view, mut pool, restored } =
-            restore_chain(setup.chain, load_genesis_state)?;
+            load_chain(setup.chain, load_genesis_state)?;
         // Opening the chain can raise the stored watermarks.
         let signer = Signer::open(&directory, setup.signing_keys, setup.audit_sink)?;
         let batch_log = BatchLog::open(read_time(), &directory, &mut pool)
             .context("cannot open the intake log")?;
+        directory.raise_format()?;
         let replica_setup = ReplicaSetup {
             spec: sets.get_latest(),
             config: setup.protocol,

@@ -33,6 +33,8 @@ use crate::{
 
 /// The highest data format that this release reads. It reads all lower ones.
 const MAX_FORMAT_VERSION: u32 = get_format_version(ProtocolVersion::LATEST);
+/// The lowest data format whose releases can read all that loading the chain writes.
+const LOADING_FORMAT_VERSION: u32 = 3;
 /// The entries that show that a directory holds a chain's data.
 const DATA_NAMES: [&str; 5] = ["blocks", "intake", "snapshots", "tip.0", "watermarks.0"];
 /// The recorded owner of an observer's directory.
@@ -74,7 +76,10 @@ pub(crate) fn raise_format(
     chain_id: Hash,
     version: ProtocolVersion,
 ) -> Result<()> {
-    let format_version = get_format_version(version);
+    raise_markers(disk, chain_id, get_format_version(version))
+}
+
+fn raise_markers(disk: &dyn Disk, chain_id: Hash, format_version: u32) -> Result<()> {
     let is_lower = |(_, found): &(String, u32)| *found < format_version;
     while let Some((name, _)) = list_markers(disk, chain_id)?.into_iter().find(is_lower) {
         match disk.rename_file(&name, &format_marker_name(format_version, chain_id)) {
@@ -216,6 +221,22 @@ impl DataDirectory {
     /// Writes the current marker, the node record and a lost commit record,
     /// and removes the reserved space and the manifest of a copy.
     pub fn initialize_files(&self) -> Result<()> {
+        self.write_initial_files(get_format_version(self.genesis_version))
+    }
+
+    /// Locks out the releases of earlier data formats. After [`DataDirectory::prepare_files`], it must
+    /// precede the first new block, snapshot, intake record, key table or open slot.
+    pub fn raise_format(&self) -> Result<()> {
+        raise_format(&*self.disk, self.chain_id, self.genesis_version)
+    }
+
+    /// Like [`DataDirectory::initialize_files`], but leaves data format 3, so that its release can
+    /// still open the directory if the chain then fails to load.
+    pub fn prepare_files(&self) -> Result<()> {
+        self.write_initial_files(LOADING_FORMAT_VERSION)
+    }
+
+    fn write_initial_files(&self, format_version: u32) -> Result<()> {
         let disk = &*self.disk;
         let markers = list_markers(disk, self.chain_id)?;
         disk.remove_file(RESERVE_NAME)?;
@@ -228,7 +249,7 @@ impl DataDirectory {
         if self.get_data_loss().is_none() && open_if_present(disk, NODE_RECORD_NAME)?.is_none() {
             NodeRecord::default().write_file(disk)?;
         }
-        raise_format(disk, self.chain_id, self.genesis_version)?;
+        raise_markers(disk, self.chain_id, format_version)?;
         if self.get_data_loss().is_some() {
             require_verification(disk)?;
         }
@@ -428,10 +449,11 @@ impl DataDirectory {
             "it has finalized blocks but no commit record; restore it or empty it".into()
         } else {
             self.check_source_watermark()?;
-            self.initialize_files()?;
+            self.prepare_files()?;
             self.check_state_sources(&ChainStore::open(self)?.0.get_reader())?;
             // Opening the chain discards a lock whose block is lost.
             self.check_source_watermark()?;
+            self.raise_format()?;
             let mut watermark_file = WatermarkFile::open(self)?;
             // A new network has opened no slot. Any other directory keeps what it knows.
             if tip == self.genesis_header
