@@ -10,14 +10,20 @@ pub(crate) fn load_validator_keys(
     spec: &ChainSpec,
     directory: &DataDirectory,
 ) -> anyhow::Result<ValidatorKeys> {
-    let (mut file, cache) = ValueFile::<Vec<u8>>::open(directory, "validator-keys")?;
+    let (file, cache) = match ValueFile::<Vec<u8>>::open(directory, "validator-keys") {
+        Err(error) if error.is_unreadable() => {
+            tracing::warn!(%error, "starting without the cache of validator keys");
+            (None, None)
+        }
+        opened => opened.map(|(file, cache)| (Some(file), cache))?,
+    };
     if let Some(keys) = cache.and_then(|cache| ValidatorKeys::from_cache(spec, &cache)) {
         return Ok(keys);
     }
     let validators = spec.membership.validator_count();
     tracing::info!(validators, "verifying the proofs of possession in genesis");
     let keys = ValidatorKeys::new(spec).context("invalid genesis_file")?;
-    file.save_value(&keys.encode_cache())?;
+    file.map_or(Ok(()), |mut file| file.save_value(&keys.encode_cache()))?;
     Ok(keys)
 }
 
@@ -53,6 +59,18 @@ mod tests {
             let error = format!("{:#}", load_validator_keys(&spec, &directory).unwrap_err());
             assert!(error.contains("validators[1].proof_of_possession"), "{error}");
         }
+    }
+
+    #[test]
+    fn an_unreadable_cache_is_neither_needed_nor_changed() {
+        let (spec, disk) = (make_spec(|_| ()), MemoryDisk::default());
+        let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();
+        let expected = load_validator_keys(&spec, &directory).unwrap().encode_cache();
+        let used_bytes = disk.get_used_bytes();
+        disk.add_bad_sector("validator-keys.0", 0).unwrap();
+        assert_eq!(load_validator_keys(&spec, &directory).unwrap().encode_cache(), expected);
+        assert_eq!(disk.get_used_bytes(), used_bytes);
+        assert!(ValueFile::<Vec<u8>>::read_value(&disk, "validator-keys").is_err());
     }
 
     #[test]

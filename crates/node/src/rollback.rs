@@ -1,6 +1,6 @@
 //! Reads the node's last vote from the audit log, which reveals a rollback of the data directory.
 
-use std::path::Path;
+use std::{io::ErrorKind, path::Path};
 
 use anyhow::Context as _;
 use slotfin_types::{NodeIndex, Round, ValidatorIndex, ValidatorSets};
@@ -21,11 +21,12 @@ fn find_last_round(
     path: &Path,
     is_own: impl Fn(&AuditedVote) -> bool,
 ) -> anyhow::Result<Option<Round>> {
-    if !path.is_file() {
-        return Ok(None);
-    }
-    let tail = (std::fs::File::open(path).and_then(|file| read_tail(&file)))
-        .with_context(|| format!("cannot read audit_log {}", path.display()))?;
+    let read_file = || match path.metadata() {
+        Ok(metadata) if metadata.is_file() => read_tail(&std::fs::File::open(path)?),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => Ok(Vec::new()),
+    };
+    let tail = read_file().with_context(|| format!("cannot read audit_log {}", path.display()))?;
     let mut votes =
         tail.rsplit(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
     Ok(votes.find(is_own).map(|vote| vote.target_round))

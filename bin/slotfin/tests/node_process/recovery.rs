@@ -48,7 +48,9 @@ pub fn wait_for_saved_address(network: &TestNetwork, index: usize, address: &str
     let mut config =
         slotfin_node::NodeConfig::read_file(&network.get_path(&format!("{index}.toml"))).unwrap();
     config.network.peers.clear();
-    wait_until(|| config.list_probe_targets().iter().any(|target| target.address == address));
+    wait_until(|| {
+        config.list_probe_targets().unwrap().iter().any(|target| target.address == address)
+    });
 }
 
 /// Makes node `index` listen at a new address, which it advertises, and returns that address.

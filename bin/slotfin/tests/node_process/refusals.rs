@@ -58,6 +58,18 @@ fn a_low_descriptor_limit_and_a_port_in_use_are_refused() {
     network.start_in_shell(0, &setup).assert_exit(1, "cannot bind network.listen");
 }
 
+/// A link to itself stands for a file that cannot be read.
+#[test]
+fn an_unreadable_file_is_not_taken_for_an_absent_one() {
+    let network = TestNetwork::create_files(1);
+    for name in ["data-0/addresses.0", "audit.log.1"] {
+        let path = network.get_path(name);
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        network.start_in_shell(0, "export SLOTFIN_AUDIT_LOG=audit.log").assert_exit(1, name);
+        fs::remove_file(path).unwrap();
+    }
+}
+
 /// The release that wrote the directory can then still open it.
 #[test]
 fn a_refused_start_leaves_a_directory_of_an_earlier_format_unchanged() {
@@ -85,6 +97,37 @@ fn a_refused_start_leaves_a_directory_of_an_earlier_format_unchanged() {
         assert_output(directory, &format!("node --config {flags} {addresses}"), 1, expected_text);
         assert_eq!(list_checksums(), expected_checksums, "{flags}");
     }
+}
+
+/// Gives the fixture the marker of `format_version`, and fails its start at the last file that it loads.
+fn check_format_after_failed_load(format_version: u32) {
+    let fixture = copy_fixture();
+    let data_directory = fixture.path().join("data/north");
+    let find_marker = || {
+        let names = fs::read_dir(&data_directory).unwrap().map(|entry| entry.unwrap().file_name());
+        names
+            .map(|name| name.into_string().unwrap())
+            .find(|name| name.starts_with("format-"))
+            .unwrap()
+    };
+    let expected = find_marker().replace("format-1", &format!("format-{format_version}"));
+    fs::rename(data_directory.join(find_marker()), data_directory.join(&expected)).unwrap();
+    fs::create_dir_all(data_directory.join("intake/000000000099.commits")).unwrap();
+    let arguments =
+        "node --config north.toml --network-listen 127.0.0.1:0 --api-listen 127.0.0.1:0";
+    assert_output(fixture.path(), arguments, 1, "cannot open the intake log");
+    assert_eq!(find_marker(), expected, "the failed start raised the format");
+}
+
+#[test]
+fn a_failure_while_the_chain_loads_leaves_data_format_3() {
+    check_format_after_failed_load(3);
+}
+
+#[test]
+#[should_panic(expected = "the failed start raised the format")]
+fn known_issue_a_failure_while_the_chain_loads_leaves_data_format_2() {
+    check_format_after_failed_load(2);
 }
 
 /// `/dev/shm` is a mount of its own.

@@ -1,10 +1,10 @@
-//! Keeps the members' addresses in `data_dir`, so that a node finds peers that have moved. They can
-//! be learned again, so a failure to read or write them does not stop the node.
+//! Keeps the members' addresses in `data_dir`, so that a node finds peers that have moved. A failed
+//! write does not stop the node. A failed read does, because the next write would replace them.
 
 use std::time::Duration;
 
 use slotfin_network::{Network, ProbeTarget, SavedAddresses};
-use slotfin_storage::{DataDirectory, RealDisk, ValueFile};
+use slotfin_storage::{DataDirectory, RealDisk, StorageError, ValueFile};
 use ssz::Encode as _;
 
 use crate::{NodeConfig, threads::LowPriority};
@@ -14,25 +14,21 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the writes that a peer can cause by changing its record.
 const BYTES_PER_MS: u64 = 20;
 
-pub(super) fn read_saved_addresses(config: &NodeConfig) -> SavedAddresses {
-    ValueFile::read_value(&RealDisk::new(&config.data_dir), FILE_NAME)
-        .inspect_err(|error| tracing::warn!(%error, "cannot read the saved addresses of peers"))
-        .ok()
-        .flatten()
-        .unwrap_or_default()
+pub(super) fn read_saved_addresses(config: &NodeConfig) -> Result<SavedAddresses, StorageError> {
+    Ok(ValueFile::read_value(&RealDisk::new(&config.data_dir), FILE_NAME)?.unwrap_or_default())
 }
 
 impl NodeConfig {
     /// Each address that the node would dial, once.
-    pub fn list_probe_targets(&self) -> Vec<ProbeTarget> {
+    pub fn list_probe_targets(&self) -> Result<Vec<ProbeTarget>, StorageError> {
         let private_networks = self.network.get_address_settings().private_networks;
         let configured = self.network.peers.iter().map(|peer| peer.address.clone().into());
-        let saved = read_saved_addresses(self).list_probe_targets(&private_networks);
+        let saved = read_saved_addresses(self)?.list_probe_targets(&private_networks);
         let mut addresses = std::collections::HashSet::new();
-        configured
+        Ok(configured
             .chain(saved)
             .filter(|it: &ProbeTarget| addresses.insert(it.address.clone()))
-            .collect()
+            .collect())
     }
 }
 

@@ -168,19 +168,23 @@ fn have_equal_content(left: &dyn DiskFile, right: &dyn DiskFile) -> Result<bool>
 }
 
 /// Why the chain of `source`, whose commit record is `history`, may not replace that of `earlier`.
-fn find_divergence(source: &dyn Disk, history: &History, earlier: &History) -> Option<String> {
+fn find_divergence(
+    source: &dyn Disk,
+    history: &History,
+    earlier: &History,
+) -> Result<Option<String>> {
     let (height, node_height) = (earlier.tip.height, history.tip.height);
     if height > node_height {
-        return Some(format!(
+        return Ok(Some(format!(
             "its tip at height {height} is above the node's, which is at {node_height}"
-        ));
+        )));
     }
-    (height > Height(0) && !history.has_ancestor(source, &earlier.tip)).then(|| {
+    Ok((height > Height(0) && !history.has_ancestor(source, &earlier.tip)?).then(|| {
         format!(
             "the node's headers do not link its tip at height {height} to the node's chain: the node \
              has yet to fetch them, or follows another history"
         )
-    })
+    }))
 }
 
 /// Like [`create_backup`](super::create_backup), but `backup` holds an earlier backup of the same
@@ -212,7 +216,7 @@ pub fn update_backup(
     check_commit_record(&*backup, earlier.as_ref())?;
     let [earlier, history] = [earlier, capture.history.clone()]
         .map(|history| history.unwrap_or(History::new(spec.genesis_header)));
-    if let Some(reason) = find_divergence(source, &history, &earlier) {
+    if let Some(reason) = find_divergence(source, &history, &earlier)? {
         return refuse(format!("{reason}; keep this backup, and use another directory"));
     }
     discard_update(&*backup)?;

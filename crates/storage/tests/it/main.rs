@@ -18,4 +18,5 @@ mod inclusion;
 mod interchange;
 mod legacy_files;
 mod lookup;
+mod read_faults;
 mod repair;

@@ -52,7 +52,7 @@ fn export_blocks(fixture: &Fixture, source: &MemoryDisk, destination: &MemoryDis
         destination: Arc::new(destination.clone()),
         sets: fixture.spec.clone().into(),
         genesis_files: [&*file, &*file],
-        first_height: Some(Height(43)),
+        first_height: Some(Height(23)),
         select_proof: &|proof| Ok(Some(proof)),
     };
     Ok(format!("{:?}", export_archive(setup, &mut drop)?))
@@ -115,6 +115,16 @@ fn a_first_backup_is_complete_or_has_no_marker() {
     for fixture in list_fixtures() {
         let disks = [&fixture.disks[fixture.index], &MemoryDisk::default()];
         fixture.sweep_command(copy_data, disks, assert_no_marker);
+    }
+}
+
+#[test]
+fn an_updated_backup_stays_restorable() {
+    for fixture in list_fixtures() {
+        let backup = fixture.create_output(copy_data, &fixture.earlier_disks[1]);
+        fixture.sweep_command(copy_data, [&fixture.disks[fixture.index], &backup], |backup| {
+            fixture.create_output(copy_data, backup);
+        });
     }
 }
 

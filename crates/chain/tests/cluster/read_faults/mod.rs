@@ -5,6 +5,7 @@
 
 mod commands;
 mod start;
+mod sync;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -64,11 +65,11 @@ fn assert_same_files(files: &Files, expected: &Files) {
     assert!(changed.is_empty(), "these files differ: {changed:?}");
 }
 
-/// A running node may have added a snapshot.
+/// A running node may have added files, such as a snapshot.
 #[track_caller]
 fn assert_files_kept(disk: &MemoryDisk, expected: &Files) {
     let mut files = read_files(disk);
-    files.retain(|path, _| expected.contains_key(path) || !path.ends_with(".snapshot"));
+    files.retain(|path, _| expected.contains_key(path));
     assert_same_files(&files, expected);
 }
 
@@ -122,7 +123,7 @@ impl Fixture {
         cluster.finalize_slots(3, 2);
         let disk_before_sync = cluster.nodes[1].disk.copy_deep();
         cluster.nodes[1].partition = 1;
-        let checkpoint = cluster.finalize_slots(40, 1);
+        let checkpoint = cluster.finalize_slots(SNAPSHOT_INTERVAL_BLOCKS + 4, 1);
         cluster.nodes[1].partition = 0;
         // Only the answers to a backfill are in the background.
         cluster.packet_filter = Some(Box::new(|_, _, packet| !packet.is_background));
