@@ -73,8 +73,9 @@ pub(crate) struct AccountKeys {
 
 #[derive(Default)]
 struct ScrubProgress {
-    /// The start of the slice that the next update compares again.
-    start: u32,
+    /// What the current pass has yet to compare again. Its end is fixed, so that it ends although the
+    /// tables grow.
+    remaining: Range<u32>,
     /// The leading keys that a snapshot has loaded from the tables, until the next update.
     loaded_count: u32,
     /// Those of them that count as durable, and that this process has not compared.
@@ -214,9 +215,11 @@ impl DataDirectory {
             save_slice(indexes.clone(), false)?;
             scrub.uncompared.start = indexes.end;
         }
-        let indexes =
-            select_slice(if scrub.start < old_count { scrub.start } else { 0 }, old_count);
-        scrub.start = indexes.end;
+        if scrub.remaining.start >= scrub.remaining.end.min(old_count) {
+            scrub.remaining = 0..old_count;
+        }
+        let indexes = select_slice(scrub.remaining.start, scrub.remaining.end.min(old_count));
+        scrub.remaining.start = indexes.end;
         save_slice(indexes, false)
     }
 

@@ -424,3 +424,17 @@ fn a_table_that_cannot_be_read_costs_nothing_beside_an_intact_one() {
     directory.set_data_loss(None).unwrap();
     populated.assert_all_readable(&directory);
 }
+
+#[test]
+fn a_corrupt_key_is_repaired_while_accounts_are_being_created() {
+    let disk = MemoryDisk::default();
+    let directory = open_directory(&disk).unwrap();
+    let file = disk.open_file("account-keys/0.keys", OpenMode::Update).unwrap();
+    let expected = file.read_at(0, 36).unwrap();
+    for count in ACCOUNT_COUNT + 1..ACCOUNT_COUNT + 4 {
+        file.write_at(0, &[0; 36]).unwrap();
+        directory.set_account_source(Arc::new(TestAccounts { count, ..Default::default() }));
+        directory.update_account_keys().unwrap();
+        assert_eq!(file.read_at(0, 36).unwrap(), expected);
+    }
+}
