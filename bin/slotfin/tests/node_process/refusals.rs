@@ -62,6 +62,7 @@ fn a_low_descriptor_limit_and_a_port_in_use_are_refused() {
 #[test]
 fn an_unreadable_file_is_not_taken_for_an_absent_one() {
     let network = TestNetwork::create_files(1);
+    fs::create_dir_all(network.get_path("data-0")).unwrap();
     for name in ["data-0/addresses.0", "audit.log.1"] {
         let path = network.get_path(name);
         std::os::unix::fs::symlink(&path, &path).unwrap();
