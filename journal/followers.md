@@ -151,7 +151,6 @@ directories, pruned upstreams and kills.
 ## Open
 
 - No run had a network between follower and upstream. A hop then adds at least half a round trip, and the transfer of 2.5 MB of proof.
-- Readers of `/v1/blocks` and of streams have no total rate, so many of them still compete with a validator's votes.
 - A follower whose upstreams have all lost the headers above its tip waits, where a node accepts a quorum's word that they are gone.
 - A slow clock together with upstreams that all delay their proofs by as much cannot be detected.
 

@@ -1,6 +1,6 @@
 //! The two routes from which a follower syncs. Their bodies are binary, and the follower verifies them.
 
-use std::{net::IpAddr, num::NonZeroU32, time::Duration};
+use std::{net::IpAddr, time::Duration};
 
 use axum::{
     Extension,
@@ -13,7 +13,7 @@ use slotfin_types::{
     Round,
     api::{ErrorCode, ErrorResponse},
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::{
@@ -24,6 +24,7 @@ use crate::{
     ApiConfig, ApiError, ApiResult,
     blocking::{FairQueue, run_blocking},
     limits::check_body_size,
+    pacing::{BURST_DURATION, PacedQueue},
     parameters::QueryParameters,
     state::{ApiState, SharedState},
 };
@@ -35,51 +36,6 @@ const MAX_CONCURRENT_HISTORY_READS: usize = 2;
 const MEMBER_RECENT_MBIT_S: u32 = 200;
 /// The default of `api.max_history_mbit_s` on a member.
 const MEMBER_HISTORY_MBIT_S: u32 = 50;
-/// Each default is at most the measured uplink divided by this.
-const UPLINK_DIVISOR: u32 = 4;
-/// A proof is due at all followers at once, so this much of the rate may be sent ahead.
-const RECENT_BURST_DURATION: Duration = Duration::from_millis(500);
-
-/// Shares a rate equally between clients.
-struct PacedQueue {
-    reads: FairQueue,
-    configured_mbit_s: Option<NonZeroU32>,
-    member_mbit_s: u32,
-    burst_duration: Duration,
-    /// When the answers so far have been sent at their rate.
-    end_time: tokio::sync::Mutex<Instant>,
-}
-
-impl PacedQueue {
-    /// `None` means no limit.
-    fn select_mbit_s(&self, is_member: bool, measured_mbit_s: Option<u32>) -> Option<NonZeroU32> {
-        let share_mbit_s = measured_mbit_s.unwrap_or(u32::MAX) / UPLINK_DIVISOR;
-        let default_mbit_s = NonZeroU32::new(share_mbit_s.clamp(1, self.member_mbit_s));
-        self.configured_mbit_s.or(default_mbit_s.filter(|_| is_member))
-    }
-
-    /// Returns once an answer of `byte_count` may start at a total rate of `mbit_s`. A cancelled wait
-    /// reserves nothing, so clients that disconnect build no backlog.
-    async fn wait_for_send_time(&self, byte_count: usize, mbit_s: NonZeroU32) {
-        let mut end_time = self.end_time.lock().await;
-        if *end_time > Instant::now() + self.burst_duration {
-            sleep_until(*end_time - self.burst_duration).await;
-        }
-        *end_time = Instant::now().max(*end_time)
-            + Duration::from_micros(8 * byte_count as u64) / mbit_s.get();
-    }
-
-    async fn pace_response(&self, state: &ApiState, frame: Vec<u8>) -> Response {
-        let (spec, node) = (state.backend.get_sets().get_latest(), state.backend.get_node_index());
-        let measured_mbit_s = state.status.borrow().uplink.measured_mbit_s;
-        if let Some(mbit_s) =
-            self.select_mbit_s(spec.set.get_member(node).is_some(), measured_mbit_s)
-        {
-            self.wait_for_send_time(frame.len(), mbit_s).await;
-        }
-        build_response(frame)
-    }
-}
 
 /// Followers that catch up or backfill do not delay those that keep up.
 pub(crate) struct SyncQueues {
@@ -93,20 +49,18 @@ pub(crate) struct SyncQueues {
 impl SyncQueues {
     pub(crate) fn new(config: &ApiConfig) -> Self {
         Self {
-            recent: PacedQueue {
-                reads: FairQueue::new("recent blocks for followers", MAX_CONCURRENT_RECENT_READS),
-                configured_mbit_s: config.max_follower_mbit_s,
-                member_mbit_s: MEMBER_RECENT_MBIT_S,
-                burst_duration: RECENT_BURST_DURATION,
-                end_time: Instant::now().into(),
-            },
-            history: PacedQueue {
-                reads: FairQueue::new("history for followers", MAX_CONCURRENT_HISTORY_READS),
-                configured_mbit_s: config.max_history_mbit_s,
-                member_mbit_s: MEMBER_HISTORY_MBIT_S,
-                burst_duration: Duration::ZERO,
-                end_time: Instant::now().into(),
-            },
+            recent: PacedQueue::new(
+                FairQueue::new("recent blocks for followers", MAX_CONCURRENT_RECENT_READS),
+                config.max_follower_mbit_s,
+                Some(MEMBER_RECENT_MBIT_S),
+                BURST_DURATION,
+            ),
+            history: PacedQueue::new(
+                FairQueue::new("history for followers", MAX_CONCURRENT_HISTORY_READS),
+                config.max_history_mbit_s,
+                Some(MEMBER_HISTORY_MBIT_S),
+                Duration::ZERO,
+            ),
             proofs: FairQueue::new("proofs for followers", 1),
         }
     }
@@ -127,6 +81,13 @@ fn check_enabled(state: &ApiState) -> ApiResult<()> {
 
 fn build_response(frame: Vec<u8>) -> Response {
     ([(CONTENT_TYPE, "application/octet-stream")], frame).into_response()
+}
+
+async fn pace_response(state: &ApiState, queue: &PacedQueue, frame: Vec<u8>) -> Response {
+    if let Some(mbit_s) = queue.get_mbit_s(state) {
+        queue.wait_for_send_time(frame.len(), mbit_s).await;
+    }
+    build_response(frame)
 }
 
 /// The latest finality proof, for a follower.
@@ -170,7 +131,7 @@ pub(super) async fn get_finality(
     let _permits = queues.proofs.acquire_permits(client).await?;
     let frame = source.encode_report();
     state.limits.check_request_rate(client, frame.len())?;
-    Ok(queues.recent.pace_response(&state, frame).await)
+    Ok(pace_response(&state, &queues.recent, frame).await)
 }
 
 /// Headers, a part of a block or of a state, a handover or the pending change, for a follower.
@@ -206,15 +167,18 @@ pub(super) async fn answer_sync_request(
     if read.is_recent {
         state.limits.check_request_rate(client, frame.len())?;
     }
-    Ok(queue.pace_response(&state, frame).await)
+    Ok(pace_response(&state, queue, frame).await)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::num::NonZeroU32;
+
     use futures_util::{
         FutureExt as _,
         future::{join, join_all},
     };
+    use tokio::time::Instant;
 
     use super::*;
 

@@ -224,3 +224,32 @@ async fn a_response_over_the_requested_size_is_replaced_by_421() {
         assert_eq!(response.status(), expected_status, "{path}");
     }
 }
+
+#[tokio::test]
+async fn remote_readers_of_a_member_share_a_quarter_of_its_measured_uplink() {
+    let server = TestServer::with_config(crate::http2::trust_loopback(ApiConfig::default()));
+    server.node.status.send_modify(|status| status.uplink.measured_mbit_s = Some(8));
+    for payment_count in [1_000, 40_000] {
+        server.node.finalize_block(vec![create_payment(1, 0); payment_count]);
+    }
+    let read_body = async |client, path| {
+        let request = server.build_request(reqwest::Method::GET, path);
+        let response = request.header("x-forwarded-for", client).send().await.unwrap();
+        response.error_for_status().unwrap().bytes().await.unwrap().len()
+    };
+    let start = Instant::now();
+    let readers = [
+        ("192.0.2.1", "/v1/blocks/1"),
+        ("192.0.2.2", "/v1/blocks/1"),
+        ("192.0.2.3", "/openapi.json"),
+    ];
+    let byte_counts = join_all(readers.map(|(client, path)| read_body(client, path))).await;
+    // 2 Mbit/s are 250 bytes a millisecond. 500 ms and one chunk may be sent ahead.
+    let min_duration_ms = (byte_counts.iter().sum::<usize>() - (96 << 10)) / 250 - 500;
+    assert!(start.elapsed().as_millis() as usize >= min_duration_ms, "the readers exceed the rate");
+
+    // At that rate, this block would exceed `send_timeout_ms`.
+    read_body("127.0.0.2", "/v1/blocks/2").await;
+    server.node.state.lock().is_observer = true;
+    read_body("192.0.2.1", "/v1/blocks/2").await;
+}
