@@ -109,14 +109,21 @@ groups:
       # The archives lack a day of blocks, or half of those that the node retains.
       - alert: SlotfinArchiveBehind
         expr: >-
-          slotfin_finalized_height - slotfin_archive_height > 0 and slotfin_archives > 0 and (
-            slotfin_finalized_height - slotfin_archive_height > 21600 or (
-              slotfin_archive_height < (slotfin_first_retained_height + slotfin_finalized_height) / 2
-              and slotfin_first_retained_height > 0))
+          (slotfin_finalized_height - slotfin_archive_height > 21600
+            or slotfin_finalized_height - slotfin_archive_height > (slotfin_retained_blocks > 0) / 2)
+          and slotfin_archives > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The archives of {{ $labels.instance }} lack the last {{ $value }} blocks, which pruning will delete."
+          summary: "The archives of {{ $labels.instance }} lack one or more of the last {{ $value }} blocks."
+          runbook: docs/runbook.md#an-archive-is-behind
+
+      - alert: SlotfinArchiveDelaysPruning
+        expr: slotfin_archive_delayed_blocks > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} waits for an archive before it prunes {{ $value }} blocks, so its disk fills."
           runbook: docs/runbook.md#an-archive-is-behind
 
       - alert: SlotfinArchiveFailing
@@ -132,7 +139,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk's bytes or inodes left."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of the bytes or inodes of the volume of {{ or $labels.volume `data_dir` }} left."
           runbook: docs/runbook.md#a-resource-is-running-out
 
       - alert: SlotfinOpenFilesHigh

@@ -46,7 +46,7 @@ The messages are segments of the chain connection, not packets, so no state mach
 
 - The simulator has no addresses, and no real network above 16 nodes has started from seeds.
 - If all members move at once, somebody must edit a list.
-- A copy of `data_dir` knows the real peers. An empty `network.peers` no longer isolates a test of a restore.
+- A copy of `data_dir` knows the real peers. Only a [restored one](bug-restore-test-replaces-node.md) yields to the live node.
 
 ## The rules in full
 

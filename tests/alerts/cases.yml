@@ -67,7 +67,7 @@ tests:
         eval_time: 11m
         exp_samples: [{labels: '{alertname="SlotfinMemoryHigh",instance="a"}', value: 1}]
 
-  - name: an archive lacks a day or half of the retained blocks, or fails; a node without one is exempt
+  - name: an archive lacks a day or half of the retained blocks, also before the first pruning, or fails or delays pruning; a node without one is exempt
     interval: 1m
     input_series:
       - {series: 'slotfin_archives{instance="b"}', values: 1+0x11}
@@ -76,20 +76,23 @@ tests:
       - {series: 'slotfin_archive_height{instance="b"}', values: 78000+0x11}
       - {series: 'slotfin_archives{instance="c"}', values: 1+0x11}
       - {series: 'slotfin_finalized_height{instance="c"}', values: 10000+0x11}
-      - {series: 'slotfin_first_retained_height{instance="c"}', values: 4000+0x11}
+      - {series: 'slotfin_first_retained_height{instance="c"}', values: 0+0x11}
+      - {series: 'slotfin_retained_blocks{instance="c"}', values: 6000+0x11}
       - {series: 'slotfin_archive_height{instance="c"}', values: 6900+0x11}
       - {series: 'slotfin_archives{instance="d"}', values: 1+0x11}
       - {series: 'slotfin_finalized_height{instance="d"}', values: 10000+0x11}
-      - {series: 'slotfin_first_retained_height{instance="d"}', values: 4000+0x11}
+      - {series: 'slotfin_retained_blocks{instance="d"}', values: 6000+0x11}
+      - {series: 'slotfin_archive_delayed_blocks{instance="d"}', values: 1+15x11}
       - {series: 'slotfin_archive_height{instance="d"}', values: 7100+0x11}
       - {series: 'slotfin_archives_failing{instance="d"}', values: 1+0x11}
       - {series: 'slotfin_archives{instance="e"}', values: 0+0x11}
       - {series: 'slotfin_finalized_height{instance="e"}', values: 100000+0x11}
-      - {series: 'slotfin_first_retained_height{instance="e"}', values: 40000+0x11}
+      - {series: 'slotfin_retained_blocks{instance="e"}', values: 60000+0x11}
+      - {series: 'slotfin_archive_delayed_blocks{instance="e"}', values: 0+0x11}
       - {series: 'slotfin_archive_height{instance="e"}', values: 0+0x11}
       - {series: 'slotfin_archives{instance="f"}', values: 1+0x11}
       - {series: 'slotfin_finalized_height{instance="f"}', values: 10000+0x11}
-      - {series: 'slotfin_first_retained_height{instance="f"}', values: 0+0x11}
+      - {series: 'slotfin_retained_blocks{instance="f"}', values: 0+0x11}
       - {series: 'slotfin_archive_height{instance="f"}', values: 0+0x11}
     promql_expr_test:
       - expr: *firing
@@ -97,4 +100,5 @@ tests:
         exp_samples:
           - {labels: '{alertname="SlotfinArchiveBehind",instance="b"}', value: 1}
           - {labels: '{alertname="SlotfinArchiveBehind",instance="c"}', value: 1}
+          - {labels: '{alertname="SlotfinArchiveDelaysPruning",instance="d"}', value: 1}
           - {labels: '{alertname="SlotfinArchiveFailing",instance="d"}', value: 1}

@@ -3,7 +3,7 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::ProtocolVersion;
+use slotfin_types::{Height, MAX_EXPIRY_SLOTS, ProtocolVersion};
 
 /// Local settings of snapshots and history. Nodes of one network may differ in them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,8 @@ pub struct ChainConfig {
     /// It is off because the node can then serve neither their receipts and statuses nor a peer's
     /// backfill. Turn it on only where other nodes keep the history. See `journal/chain-sync.md`.
     pub retained_blocks: Option<u64>,
-    /// The archives, as URLs or directories, from which the driver reads missing blocks.
+    /// The archives, as URLs or directories, from which the driver reads missing blocks. With
+    /// any, only blocks that one of them has served are pruned.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archive_urls: Vec<String>,
     /// The number of payments that one payment stands for in a download. It is not a configuration
@@ -30,6 +31,18 @@ pub struct ChainConfig {
     /// it, to imitate an earlier release.
     #[serde(skip)]
     pub max_protocol_version: ProtocolVersion,
+}
+
+impl ChainConfig {
+    /// `retained_blocks`, or the higher number that every node keeps.
+    pub fn get_retained_count(&self) -> Option<u64> {
+        self.retained_blocks.map(|count| count.max(MAX_EXPIRY_SLOTS))
+    }
+
+    /// The lowest height that `retained_blocks` keeps below a tip at `tip_height`.
+    pub fn get_first_retained_height(&self, tip_height: Height) -> Option<Height> {
+        self.get_retained_count().map(|count| tip_height - count)
+    }
 }
 
 impl Default for ChainConfig {

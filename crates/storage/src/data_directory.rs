@@ -56,6 +56,8 @@ pub struct DataDirectory {
     is_initialized: Arc<AtomicBool>,
     /// The round of the lock that this process has last fsynced, for [`WatermarkFile`].
     pub(crate) saved_lock_round: Arc<AtomicU64>,
+    /// The height of [`DataDirectory::set_pruning_limit`].
+    pub(crate) pruning_limit: Arc<AtomicU64>,
     _lock: Arc<DiskLock>,
 }
 
@@ -285,6 +287,7 @@ impl DataDirectory {
             record: Arc::default(),
             is_initialized: Arc::default(),
             saved_lock_round: Arc::default(),
+            pruning_limit: Arc::new(u64::MAX.into()),
         }
     }
 

@@ -126,6 +126,35 @@ fn a_wiped_node_and_old_receipts_are_restored_after_all_nodes_have_pruned_their_
 }
 
 #[test]
+fn pruning_waits_until_an_archive_serves_the_blocks() {
+    let mut network = TestNetwork::create_files(1);
+    write_history(&mut network, 200, create_entries);
+    let directory = &network.get_path("");
+    run_json_command(directory, "archive export archive --config 0.toml");
+    let [blocks_path, moved_path] = ["archive/blocks", "moved"].map(|name| directory.join(name));
+    fs::rename(&blocks_path, &moved_path).unwrap();
+    let settings =
+        "retained_blocks = 151\nsnapshot_interval_blocks = 1\narchive_urls = ['archive']";
+    set_chain_table(&network, 0, settings);
+    let node = network.start_ready_nodes(1).remove(0);
+    wait_until(|| node.read_log().contains("wrote a snapshot"));
+    node.wait_until_finalized(&node.submit_payment(1));
+    wait_until(|| read_metric(&node, "slotfin_archive_delayed_blocks") >= Some(48));
+    wait_until(|| read_metric(&node, "slotfin_archives_failing") == Some(1));
+    assert_eq!(read_metric(&node, "slotfin_archive_height"), Some(0));
+    assert_eq!(read_metric(&node, "slotfin_retained_blocks"), Some(151));
+
+    // A start prunes before any thread reads the archives.
+    drop(node);
+    let node = network.start_ready_nodes(1).remove(0);
+    assert!(directory.join("data-0/blocks/00000000/000000000001.block").exists());
+    fs::rename(&moved_path, &blocks_path).unwrap();
+    node.wait_until_pruned(40);
+    wait_until(|| read_metric(&node, "slotfin_archive_height") == Some(200));
+    assert_eq!(read_metric(&node, "slotfin_archive_delayed_blocks"), Some(0));
+}
+
+#[test]
 fn unreachable_foreign_and_truncated_archives_give_errors_that_name_the_cause() {
     let [(network, ids), (other_network, _)] = [6, 7].map(|block_count| {
         let mut network = TestNetwork::create_files(1);

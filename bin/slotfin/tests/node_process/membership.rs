@@ -79,6 +79,24 @@ fn a_clone_at_a_new_address_with_an_empty_disk_replaces_the_original() {
 }
 
 #[test]
+fn a_restored_copy_at_a_new_address_replaces_its_node_only_once_that_has_stopped() {
+    let network = TestNetwork::create_files(3);
+    let (mut nodes, directory) = (network.start_ready_nodes(3), network.get_path(""));
+    assert_output(&directory, "backup backup --config 0.toml", 0, "wrote");
+    assert_output(&directory, "restore backup --config 0.toml --data-dir copy", 0, "wrote");
+    let setup =
+        format!("export SLOTFIN_DATA_DIR=copy SLOTFIN_NETWORK_LISTEN={}", allocate_address());
+    network.start_in_shell(0, &setup).assert_exit(3, "superseded");
+    nodes[1].wait_until_finalized(&nodes[0].submit_payment(1));
+
+    drop(nodes.remove(0));
+    assert_output(&directory, "mark-restored --config 0.toml --data-dir copy", 0, "");
+    let copy = network.start_in_shell(0, &setup);
+    copy.wait_until_ready();
+    nodes[0].wait_until_finalized(&copy.submit_payment(2));
+}
+
+#[test]
 fn a_paused_original_exits_when_it_resumes_after_its_clone_started() {
     let network = TestNetwork::create_files(4);
     let mut nodes = network.start_ready_nodes(4);

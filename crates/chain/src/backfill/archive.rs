@@ -35,8 +35,8 @@ struct PassState<'a> {
 
 impl ChainView {
     /// Passes the missing blocks that `archive` has to `send_input`, newest first. Once the chain has
-    /// written them, it returns their number and the first failure. It continues below a damaged block
-    /// or file, and ends at any other failure.
+    /// written them, it returns their number and the first failure. It continues below a block or file
+    /// that fails, and ends at an outage of the whole archive.
     pub fn read_missing_blocks(
         &self,
         archive: &Archive,
@@ -84,7 +84,7 @@ impl<'a> PassState<'a> {
         result: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
         match result {
-            Err(error) if error.is_unreadable() => {
+            Err(error) if self.archive.is_file_failure(&error) => {
                 self.first_error.get_or_insert(error);
                 Ok(None)
             }
@@ -110,11 +110,15 @@ impl<'a> PassState<'a> {
                 let first = self.archive.find_first_height(height);
                 file = Some((first, opened.map(ArchiveFile::with_read_ahead)));
             }
-            let block =
-                match file.as_mut().and_then(|(_, file)| file.as_mut()).filter(|_| is_needed) {
-                    Some(file) => self.skip_damage(read_block(self.view, file, height, root))?,
-                    None => None,
-                };
+            let opened = file.as_mut().and_then(|(_, file)| file.as_mut()).filter(|_| is_needed);
+            let result = opened.map(|file| read_block(self.view, file, height, root)).transpose();
+            // Each further block of the file could cost a timeout.
+            if let Some((_, file)) = &mut file
+                && result.as_ref().is_err_and(|error| !error.is_unreadable())
+            {
+                *file = None;
+            }
+            let block = self.skip_damage(result)?.flatten();
             // The backfill from peers records the headers of the blocks that it skips.
             let header = block.as_ref().map(|fetched| fetched.block.header);
             let Some(BlockHeader { parent_root, .. }) =

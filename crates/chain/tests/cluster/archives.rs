@@ -1,10 +1,17 @@
 //! Backfill from an archive, of blocks that every peer has pruned.
 
-use std::sync::{Arc, mpsc};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+        mpsc,
+    },
+};
 
 use slotfin_storage::{
-    Archive, CertifiedCheckpoint, Disk as _, ExportSetup, MemoryDisk, OpenMode, StorageError,
-    export_archive,
+    Archive, ArchiveSource, CertifiedCheckpoint, Disk as _, ExportSetup, MemoryDisk, OpenMode,
+    StorageError, export_archive,
 };
 use slotfin_types::{Certificate, Height};
 
@@ -30,7 +37,11 @@ impl Cluster {
 
     /// Runs one pass of node 1 over `archive`, beside its backfill from peers.
     fn read_archive(&mut self, archive: &MemoryDisk) -> ArchivePass {
-        let archive = Archive::open(Box::new(Arc::new(archive.clone())), None).unwrap();
+        self.read_source(Box::new(Arc::new(archive.clone())))
+    }
+
+    fn read_source(&mut self, source: Box<dyn ArchiveSource>) -> ArchivePass {
+        let archive = Archive::open(source, None).unwrap();
         let (view, (sender, receiver)) = (self.nodes[1].get_view().clone(), mpsc::channel());
         let thread = std::thread::spawn(move || {
             view.read_missing_blocks(&archive, &|input| sender.send(input).unwrap())
@@ -121,4 +132,52 @@ fn blocks_of_another_history_or_with_forged_proofs_are_refused() {
     let other_archive = create_archive(4, |proof| proof).1;
     assert_failure(cluster.read_archive(&other_archive), 0, "block 60 is not in this node's chain");
     assert_eq!(cluster.list_missing_heights().len(), 60);
+}
+
+/// A server that answers 403 for each range of the paths that start with `prefix`.
+struct ForbiddingSource {
+    disk: Arc<MemoryDisk>,
+    prefix: &'static str,
+    failure_count: Arc<AtomicU32>,
+}
+
+impl ArchiveSource for ForbiddingSource {
+    fn describe_path(&self, path: &str) -> PathBuf {
+        path.into()
+    }
+
+    fn read_range(&self, path: &str, offset: u64, length: usize) -> Result<Vec<u8>, StorageError> {
+        if !path.starts_with(self.prefix) {
+            return self.disk.read_range(path, offset, length);
+        }
+        self.failure_count.fetch_add(1, Ordering::SeqCst);
+        let cause = std::io::Error::other("HTTP status 403");
+        Err(StorageError::Io { operation: "read", path: path.into(), cause })
+    }
+
+    fn read_file(&self, path: &str, max_length: usize) -> Result<Vec<u8>, StorageError> {
+        self.disk.read_file(path, max_length)
+    }
+}
+
+#[test]
+fn a_forbidden_file_costs_no_other_block_and_an_outage_ends_the_pass() {
+    let (mut cluster, archive) = create_archive(2, |proof| proof);
+    cluster.prune_and_wipe(180);
+    // An outage costs the requests for one file and for the index.
+    for (prefix, block_count, expected_count) in [("", 0, 2), ("blocks/000000000041", 40, 1)] {
+        let failure_count = Arc::new(AtomicU32::new(0));
+        let source = ForbiddingSource {
+            disk: Arc::new(archive.clone()),
+            prefix,
+            failure_count: failure_count.clone(),
+        };
+        assert_failure(
+            cluster.read_source(Box::new(source)),
+            block_count,
+            "41.blocks: HTTP status",
+        );
+        assert_eq!(failure_count.load(Ordering::SeqCst), expected_count);
+    }
+    assert_eq!(cluster.list_missing_heights(), Vec::from_iter(41..=60));
 }

@@ -2,10 +2,10 @@
 
 use std::{
     error::Error,
-    io::{self, ErrorKind, Read as _},
+    io::{self, ErrorKind, Read},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, bail, ensure};
@@ -15,11 +15,11 @@ use slotfin_client::{normalize_url, redact_url};
 use slotfin_storage::{Archive, ArchiveSource, RealDisk, StorageError};
 use slotfin_types::Hash;
 
-/// A request may take this long, plus the time of its bytes at `MIN_BYTES_PER_MS`.
+/// A server may be silent for this long, and may take this long plus the time of the bytes that it has
+/// sent at `MIN_BYTES_PER_MS`.
 const BASE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_MS: u64 = 100;
-/// The size that the timeout assumes for a whole file.
-const MAX_TIMED_FILE_BYTES: usize = 4 << 20;
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 struct HttpSource {
     /// `reqwest` turns the credentials in it into an `Authorization` header.
@@ -62,7 +62,10 @@ pub(crate) fn resolve_locations(base_directory: &Path, config: &mut ChainConfig)
 pub fn open_archive(location: &str, chain_id: Option<Hash>) -> anyhow::Result<Archive> {
     let source: Box<dyn ArchiveSource> = match parse_url(location)? {
         Some(secret_url) => {
-            let builder = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+            let builder = Client::builder()
+                .timeout(BASE_TIMEOUT)
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none());
             Box::new(HttpSource { secret_url, http: builder.build()? })
         }
         None => Box::new(Arc::new(RealDisk::new(location))),
@@ -76,6 +79,24 @@ fn describe_cause(error: &(dyn Error + 'static)) -> io::Error {
     io::Error::other(causes.last().unwrap_or(error).to_string())
 }
 
+/// Reads `body` to its end, unless it arrives below the minimum rate.
+fn read_body(mut body: impl Read, get_elapsed: impl Fn() -> Duration) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut buffer) = (Vec::new(), vec![0; READ_BUFFER_BYTES]);
+    loop {
+        match body.read(&mut buffer).map_err(|error| describe_cause(&error))? {
+            0 => return Ok(bytes),
+            count => bytes.extend(&buffer[..count]),
+        }
+        if get_elapsed()
+            > BASE_TIMEOUT + Duration::from_millis(bytes.len() as u64 / MIN_BYTES_PER_MS)
+        {
+            let description =
+                format!("timed out: the server sends less than {MIN_BYTES_PER_MS} kB/s");
+            return Err(io::Error::new(ErrorKind::TimedOut, description));
+        }
+    }
+}
+
 impl HttpSource {
     /// Up to `max_length` bytes from `offset`, or from the start with no `Range` header.
     fn fetch_bytes(
@@ -84,21 +105,18 @@ impl HttpSource {
         offset: Option<u64>,
         max_length: usize,
     ) -> io::Result<Vec<u8>> {
-        let timed_bytes = offset.map_or(max_length.min(MAX_TIMED_FILE_BYTES), |_| max_length);
-        let timeout = BASE_TIMEOUT + Duration::from_millis(timed_bytes as u64 / MIN_BYTES_PER_MS);
-        let mut request = self.http.get(format!("{}/{path}", self.secret_url)).timeout(timeout);
+        let (start, mut request) =
+            (Instant::now(), self.http.get(format!("{}/{path}", self.secret_url)));
         if let Some(offset) = offset {
             request =
                 request.header(RANGE, format!("bytes={offset}-{}", offset + max_length as u64 - 1));
         }
         let response = request.send().map_err(|error| describe_cause(&error.without_url()))?;
-        let mut bytes = Vec::new();
         match (response.status(), offset) {
             (StatusCode::OK, None) | (StatusCode::PARTIAL_CONTENT, Some(_)) => {
-                let result = response.take(max_length as u64).read_to_end(&mut bytes);
-                result.map(|_| bytes).map_err(|error| describe_cause(&error))
+                read_body(response.take(max_length as u64), || start.elapsed())
             }
-            (StatusCode::RANGE_NOT_SATISFIABLE, Some(_)) => Ok(bytes),
+            (StatusCode::RANGE_NOT_SATISFIABLE, Some(_)) => Ok(Vec::new()),
             (StatusCode::OK, Some(_)) => Err(io::Error::other(
                 "the server ignores the Range header; use one that supports it, such as Caddy or nginx",
             )),
@@ -143,5 +161,24 @@ impl ArchiveSource for HttpSource {
 
     fn read_file(&self, path: &str, max_length: usize) -> Result<Vec<u8>, StorageError> {
         self.add_context(path, self.fetch_bytes(path, None, max_length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_any_size_may_arrive_at_the_minimum_rate() {
+        let read_at_rate = |bytes_per_ms: u64| {
+            let read_count = std::cell::Cell::new(0);
+            let get_elapsed = || {
+                read_count.set(read_count.get() + 1);
+                Duration::from_millis(read_count.get() * READ_BUFFER_BYTES as u64 / bytes_per_ms)
+            };
+            read_body(io::repeat(0).take(32 << 20), get_elapsed).map(|bytes| bytes.len())
+        };
+        assert_eq!(read_at_rate(MIN_BYTES_PER_MS).unwrap(), 32 << 20);
+        assert_eq!(read_at_rate(MIN_BYTES_PER_MS / 2).unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }

@@ -1,11 +1,11 @@
 //! Names the metrics of the transport, the pool, the chain and the disk.
 
-use std::path::Path;
-
 use slotfin_api::Sample;
 use slotfin_chain::ChainProgress;
 use slotfin_mempool::PoolStats;
 use slotfin_network::{Network, NetworkStatistics, PeerRelease, PeerStatistics};
+
+use crate::volumes::Volume;
 
 fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {
     rows.iter()
@@ -81,17 +81,18 @@ pub(super) fn describe_peer(peer: PeerStatistics) -> impl Iterator<Item = Sample
     samples.map(move |sample| sample.with_label("peer", &peer.node.0.to_string()))
 }
 
-/// Empty if the file system reports no statistics.
-pub(super) fn describe_disk(data_directory: &Path) -> Vec<Sample> {
-    let Ok(disk) = rustix::fs::statvfs(data_directory) else { return Vec::new() };
-    let to_bytes = |block_count: u64| block_count.saturating_mul(disk.f_frsize);
+/// The samples of the file system of `data_dir` have no label.
+pub(super) fn describe_volume(volume: Volume) -> impl Iterator<Item = Sample> {
     let rows = [
-        ("size_bytes", "Size of the file system of data_dir", to_bytes(disk.f_blocks)),
-        ("available_bytes", "Space that the node can still use", to_bytes(disk.f_bavail)),
-        ("inodes", "Inodes of the file system of data_dir", disk.f_files),
-        ("available_inodes", "Inodes that the node can still use", disk.f_favail),
+        ("size_bytes", "Size of a file system that the node writes to", volume.size_bytes),
+        ("available_bytes", "Space that the node can still use", volume.available_bytes),
+        ("inodes", "Inodes of a file system that the node writes to", volume.inode_count),
+        ("available_inodes", "Inodes that the node can still use", volume.available_inode_count),
     ];
-    create_samples("slotfin_disk", &rows)
+    create_samples("slotfin_disk", &rows).into_iter().map(move |sample| match &volume.name {
+        Some(name) => sample.with_label("volume", name),
+        None => sample,
+    })
 }
 
 pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {

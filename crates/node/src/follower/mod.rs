@@ -115,6 +115,7 @@ pub fn run_follower(mut config: FollowerConfig) -> anyhow::Result<()> {
     let mut setup = chain_driver::build_chain_setup(
         &config.chain,
         &directory,
+        &config.data_dir,
         Arc::new(EpochKeys::new(sets, keys)),
         NodeIndex::OBSERVER,
         Arc::new(NoBatchKeys),

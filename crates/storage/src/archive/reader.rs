@@ -1,11 +1,12 @@
 //! Reads an archive. It verifies checksums, links within a file and each body against its header. The
 //! caller decides whether a header is of its chain, and verifies signatures.
 
-use std::ops::Range;
+use std::{io::ErrorKind, ops::Range};
 
+use sha2::{Digest as _, Sha256};
 use slotfin_types::{
     AccountKey, Block, BlockHeader, CertifiedCheckpoint, Epoch, Genesis, Handover, Hash, Height,
-    PaymentId, Slot, hash_parts,
+    PaymentId, Slot,
 };
 use ssz::Decode;
 
@@ -19,6 +20,8 @@ use crate::{Result, StorageError, record};
 const MAX_GENESIS_BYTES: usize = 256 << 20;
 /// A descending scan gets this much of the lower blocks with each read.
 const READ_AHEAD_BYTES: u64 = 4 << 20;
+/// The opening balances can have gigabytes.
+const ACCOUNTS_READ_BYTES: usize = 4 << 20;
 
 /// An archive as its index described it when it was opened.
 pub struct Archive {
@@ -66,6 +69,12 @@ impl Archive {
         StorageError::from_corruption(self.source.describe_path(path), defect)
     }
 
+    /// Whether the other files may be readable after `error`. A server can answer with any status for an
+    /// absent or restricted file, so only a failure of the index too shows an outage.
+    pub fn is_file_failure(&self, error: &StorageError) -> bool {
+        error.is_unreadable() || self.source.read_range(INDEX_PATH, 0, 1).is_ok()
+    }
+
     /// The last height of each file of blocks, descending.
     pub fn list_last_heights(&self) -> impl Iterator<Item = Height> {
         self.index.files.iter().rev().map(|file| file.last_height)
@@ -80,13 +89,28 @@ impl Archive {
     pub fn verify_accounts(&self, genesis: &Genesis) -> Result<()> {
         let account_bytes = size_of::<AccountKey>() + size_of::<u64>();
         let (length, expected) =
-            (genesis.account_count as usize * account_bytes, genesis.accounts_hash);
-        let actual = hash_parts(&[&self.source.read_file(format::ACCOUNTS_PATH, length + 1)?]);
-        (actual == expected).then_some(()).ok_or_else(|| {
-            let defect =
-                format!("it has the hash {actual}, but genesis has accounts_hash {expected}");
-            self.create_file_error(format::ACCOUNTS_PATH, defect)
-        })
+            (genesis.account_count * account_bytes as u64, genesis.accounts_hash);
+        let path = format::ACCOUNTS_PATH;
+        // `None` if the file ends earlier.
+        let read_range = |offset, count| match self.source.read_range(path, offset, count) {
+            Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::UnexpectedEof => {
+                Ok(None)
+            }
+            result => result.map(Some),
+        };
+        let create_error = |found: String| {
+            let defect = format!("it has {found}, but genesis has accounts_hash {expected}");
+            self.create_file_error(path, defect)
+        };
+        let mut hasher = Sha256::new();
+        for offset in (0..length).step_by(ACCOUNTS_READ_BYTES) {
+            let bytes = read_range(offset, ACCOUNTS_READ_BYTES.min((length - offset) as usize))?;
+            hasher.update(bytes.ok_or_else(|| create_error(format!("less than {length} bytes")))?);
+        }
+        // A longer file gets another hash.
+        hasher.update(read_range(length, 1)?.unwrap_or_default());
+        let actual = Hash(hasher.finalize().into());
+        (actual == expected).then_some(()).ok_or_else(|| create_error(format!("the hash {actual}")))
     }
 
     /// The unverified handover that ends `epoch`.
@@ -141,6 +165,11 @@ impl Archive {
             .try_for_each(TableRow::check_length)
             .map_err(|defect| file.create_error(defect))?;
         Ok(ArchiveFile { rows, ..file })
+    }
+
+    /// The last slot of the file that has `height`, by the index.
+    pub(super) fn find_last_slot(&self, height: Height) -> Slot {
+        self.index.files[self.find_file_index(height)].last_slot
     }
 
     /// The last height of the first file that reaches `slot`, or else that of the archive.
@@ -219,6 +248,20 @@ impl ArchiveFile<'_> {
         Ok((block, self.read_proof(height)?))
     }
 
+    /// Fails unless the records of the block at `height` have right checksums.
+    pub(super) fn verify_checksums(&mut self, height: Height) -> Result<()> {
+        let row = self.get_row(height);
+        self.fill_buffer(row.fingerprints_offset..row.end_offset)?;
+        let offsets = row.list_offsets();
+        let mut records = offsets.windows(2).map(|pair| pair[0]..pair[1]);
+        records.try_for_each(|offsets| {
+            match offsets == row.get_proof_offsets() && offsets.is_empty() {
+                true => Ok(()),
+                false => self.read_record(offsets, "", |_| Some(())),
+            }
+        })
+    }
+
     /// The proof whose checkpoint is the block at `height`, if the file has one.
     pub(super) fn read_proof(&mut self, height: Height) -> Result<Option<CertifiedCheckpoint>> {
         let row = self.get_row(height);
@@ -233,7 +276,7 @@ impl ArchiveFile<'_> {
     /// Fails unless the index has the slot of this file's last block, by which a look-up selects files.
     pub fn verify_last_slot(&self) -> Result<()> {
         let BlockHeader { height, slot, .. } = self.rows[self.rows.len() - 1].header;
-        let found = self.archive.index.files[self.archive.find_file_index(height)].last_slot;
+        let found = self.archive.find_last_slot(height);
         (found == slot).then_some(()).ok_or_else(|| {
             let defect = format!("last_slot of {} is {found}, expected {slot}", self.path);
             self.archive.create_file_error(INDEX_PATH, defect)

@@ -1,11 +1,13 @@
 //! Builds receipts from an archive. An id names its expiry slot, so 151 blocks at most can hold it.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use slotfin_types::{Block, BlockHeader, Epoch, MAX_EXPIRY_SLOTS, PaymentId, Receipt};
+use slotfin_types::{
+    Block, BlockHeader, Epoch, Height, MAX_EXPIRY_SLOTS, PaymentId, Receipt, Slot,
+};
 
 use super::{Archive, ArchiveFile};
-use crate::Result;
+use crate::{Result, StorageError};
 
 impl Archive {
     /// The receipt of `id`, with all handovers that lead to its epoch. Its signatures are unverified.
@@ -13,35 +15,43 @@ impl Archive {
     pub fn build_receipt(&self, id: &PaymentId) -> Result<Option<Receipt>> {
         let slots = id.get_expiry_slot() - MAX_EXPIRY_SLOTS..=id.get_expiry_slot();
         let (index, mut height) = (self.get_index(), self.find_file_height(*slots.end()));
-        // A damaged block matters only if no other one holds the payment.
+        // A damaged block or file matters only if no other one holds the payment.
         let mut first_error = None;
         while height >= index.first_height {
-            let mut file = self.open_file(height)?;
-            let headers = file.list_headers();
-            for (position, header) in headers.iter().enumerate().rev() {
-                match slots.contains(&header.slot).then(|| self.find_payment(&mut file, header, id))
-                {
-                    Some(Ok(Some((block, payment_index)))) => {
-                        return self.prove_payment(
-                            file,
-                            &headers[position..],
-                            &block,
-                            payment_index,
-                        );
-                    }
-                    Some(Err(error)) if error.is_unreadable() => {
-                        _ = first_error.get_or_insert(error)
-                    }
-                    Some(Err(error)) => return Err(error),
-                    _ => {}
-                }
+            match self.search_file(height, &slots, id, &mut first_error) {
+                Ok(None) => {}
+                Err(error) if self.is_file_failure(&error) => _ = first_error.get_or_insert(error),
+                result => return result,
             }
-            if headers[0].slot <= *slots.start() {
+            height = self.find_first_height(height) - 1;
+            if height >= index.first_height && self.find_last_slot(height) < *slots.start() {
                 break;
             }
-            height = headers[0].height - 1;
         }
         first_error.map_or(Ok(None), Err)
+    }
+
+    /// Looks for `id` in the blocks of `slots` that the file of `height` has.
+    fn search_file(
+        &self,
+        height: Height,
+        slots: &RangeInclusive<Slot>,
+        id: &PaymentId,
+        first_error: &mut Option<StorageError>,
+    ) -> Result<Option<Receipt>> {
+        let mut file = self.open_file(height)?;
+        let headers = file.list_headers();
+        for (position, header) in headers.iter().enumerate().rev() {
+            match slots.contains(&header.slot).then(|| self.find_payment(&mut file, header, id)) {
+                Some(Ok(Some((block, payment_index)))) => {
+                    return self.prove_payment(file, &headers[position..], &block, payment_index);
+                }
+                Some(Err(error)) if error.is_unreadable() => _ = first_error.get_or_insert(error),
+                Some(Err(error)) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     fn find_payment(

@@ -10,7 +10,7 @@ use crate::{backup::ChangingDisk, fixtures::*};
 
 const FIRST_FILE: &str = "blocks/000000000001.blocks";
 
-fn export_from(
+pub fn export_from(
     source: Arc<dyn Disk>,
     destination: &MemoryDisk,
     first_height: Option<u64>,
@@ -32,29 +32,29 @@ fn export_disk(source: &MemoryDisk, destination: &MemoryDisk) -> Result<ExportRe
     export_from(Arc::new(source.clone()), destination, None)
 }
 
-fn open_archive(disk: &MemoryDisk) -> Result<Archive> {
+pub fn open_archive(disk: &MemoryDisk) -> Result<Archive> {
     Archive::open(Box::new(Arc::new(disk.clone())), Some(make_spec().chain_id))
 }
 
 /// A directory in which each third of `blocks`, and the last, has a proof.
-fn create_source(blocks: &[Arc<Block>]) -> (MemoryDisk, ChainStore) {
+pub fn create_source(blocks: &[Arc<Block>]) -> (MemoryDisk, ChainStore) {
     let disk = MemoryDisk::default();
     let mut store = open_store(&disk).0;
     finalize_runs(&mut store, blocks);
     (disk, store)
 }
 
-fn finalize_runs(store: &mut ChainStore, blocks: &[Arc<Block>]) {
+pub fn finalize_runs(store: &mut ChainStore, blocks: &[Arc<Block>]) {
     for run in blocks.chunks(3) {
         store.finalize(&certify_block(run.last().unwrap(), 1), run).unwrap();
     }
 }
 
-fn read_bytes(disk: &MemoryDisk, path: &str) -> Vec<u8> {
+pub fn read_bytes(disk: &MemoryDisk, path: &str) -> Vec<u8> {
     disk.open_file(path, OpenMode::Read).unwrap().read_available(0, usize::MAX).unwrap()
 }
 
-fn write_bytes(disk: &MemoryDisk, path: &str, bytes: &[u8]) {
+pub fn write_bytes(disk: &MemoryDisk, path: &str, bytes: &[u8]) {
     disk.open_file(path, OpenMode::Create).unwrap().write_at(0, bytes).unwrap();
 }
 
@@ -357,4 +357,72 @@ fn any_truncation_or_flipped_byte_yields_an_error_or_the_right_receipt() {
             result => assert_error(result, FIRST_FILE),
         }
     }
+}
+
+/// A server that answers 403 for an absent file, and times out on a response of over 4 MiB.
+struct RestrictedSource(Arc<MemoryDisk>);
+
+impl RestrictedSource {
+    fn check_result(&self, path: &str, result: Result<Vec<u8>>) -> Result<Vec<u8>> {
+        let cause = match result {
+            Ok(bytes) if bytes.len() > 4 << 20 => std::io::Error::other("timed out"),
+            _ if self.0.open_file(path, OpenMode::Read).is_err() => std::io::Error::other("403"),
+            result => return result,
+        };
+        Err(StorageError::Io { operation: "read", path: path.into(), cause })
+    }
+
+    fn open_archive(disk: &MemoryDisk) -> Archive {
+        Archive::open(Box::new(Self(Arc::new(disk.clone()))), None).unwrap()
+    }
+}
+
+impl ArchiveSource for RestrictedSource {
+    fn describe_path(&self, path: &str) -> std::path::PathBuf {
+        path.into()
+    }
+
+    fn read_range(&self, path: &str, offset: u64, length: usize) -> Result<Vec<u8>> {
+        self.check_result(path, self.0.read_range(path, offset, length))
+    }
+
+    fn read_file(&self, path: &str, max_length: usize) -> Result<Vec<u8>> {
+        self.check_result(path, self.0.read_file(path, max_length))
+    }
+}
+
+#[test]
+fn a_forbidden_file_hides_no_receipt_of_a_lower_file() {
+    let (chain, disk) = (make_chain(1, 12, 1), MemoryDisk::default());
+    let (source, mut store) = create_source(&chain[1..=6]);
+    export_disk(&source, &disk).unwrap();
+    finalize_runs(&mut store, &chain[7..]);
+    export_disk(&source, &disk).unwrap();
+    disk.remove_file("blocks/000000000007.blocks").unwrap();
+    let archive = RestrictedSource::open_archive(&disk);
+    for block in &chain[1..] {
+        for (index, (id, _)) in list_expected_lookups(block).iter().enumerate() {
+            match block.header.height <= Height(6) {
+                true => assert_receipt(&archive.build_receipt(id).unwrap().unwrap(), block, index),
+                false => assert_error(archive.build_receipt(id), "07.blocks: 403"),
+            }
+        }
+    }
+}
+
+#[test]
+fn large_opening_balances_are_verified_in_bounded_reads() {
+    let (disk, account_count) = (MemoryDisk::default(), 250_000);
+    export_disk(&create_source(&[]).0, &disk).unwrap();
+    let bytes = Vec::from_iter((0..account_count * 40).map(|index| (index % 251) as u8));
+    let accounts_hash = hash_parts(&[&bytes]);
+    let genesis = Genesis { account_count, accounts_hash, ..make_spec().genesis };
+    let verify_content = |content: &[u8]| {
+        write_bytes(&disk, "accounts.bin", content);
+        RestrictedSource::open_archive(&disk).verify_accounts(&genesis)
+    };
+    verify_content(&bytes).unwrap();
+    assert_error(verify_content(&bytes[1..]), "accounts.bin");
+    assert_error(verify_content(&[&bytes[..], &[0]].concat()), "it has the hash");
+    assert_error(verify_content(&[&bytes[1..], &[0]].concat()), "it has the hash");
 }

@@ -4,6 +4,7 @@
 mod account_keys;
 mod activation;
 mod archive;
+mod archive_coverage;
 mod backup;
 mod backup_updates;
 mod chain;

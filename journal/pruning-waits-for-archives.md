@@ -1,0 +1,41 @@
+# Pruning waits for the archives
+
+## Problem
+
+With `archive_urls`, only alerts protected history, and testers (models) showed on real processes that they could stay silent: an
+[archive without blocks](bug-archive-without-blocks-counts.md) counted, and the alert [followed the first pruning](bug-archive-alert-after-pruning.md).
+An alert that nobody reads also deleted blocks for good.
+
+## What counts as archived
+
+| Evidence | Verdict |
+|---|---|
+| The index lists the block | A failed copy of `blocks/` passes. |
+| The file's table is readable, and has the node's headers | It shows a complete file of this chain in one request. Used for `slotfin_archive_height`, so the alert is early. |
+| All records of the block have right checksums | Required for pruning. Each file is read once, when its first block is due, so a restart repeats at most one file. |
+| The body matches its header, and the proof is valid | The export has verified that. A server that lies could as well delete the file afterwards. |
+
+## Design
+
+`DataDirectory` has a pruning limit, which `prune_below` obeys, so no caller can bypass it. With archives it is 0 at each start, and
+`ArchiveCoverage` raises it over the union of the archives. A height without a file needs no archive, or a wiped node would fetch all
+history only to delete it. That check has its own thread, because a backfill from an archive can take hours.
+
+Waiting fills the disk, and a node on a full disk starts only by pruning, before any thread runs. A stored limit would not help, since the
+archive catches up while the node is down. So a start reads the archives first if a volume has under 1% or 256 MiB free. Other starts never wait for them.
+
+## Cost
+
+A pruning node downloads each block once, 39 GB a day at 3,000 payments a second, and the tables of its retained blocks at each start. While
+no archive has the next block, its disk grows, and `SlotfinArchiveDelaysPruning` fires.
+
+## The stop check
+
+`/health/stop` still ignores missing history. A stop keeps `data_dir`, so it removes no block, and a refusal would protect nothing on a node that
+lacks blocks: it would only block the restart that sets `archive_urls`, and every upgrade of a chain with a lost block. Replacing a disk does
+remove blocks, and needs `/health` on the other nodes, which fails for missing history.
+
+## Tests
+
+`archive_coverage.rs` in `slotfin-storage`, and `pruning_waits_until_an_archive_serves_the_blocks` on a real process. The start on a full disk
+was tried only by hand, on a tmpfs.
