@@ -340,8 +340,9 @@ impl DataDirectory {
         let is_own = identities.iter().any(|identity| record.identities.contains(identity))
             || self.has_last_vote_of(&identities, &record, sets)?;
         self.update_record(|record| {
-            if !is_own {
-                record.data_loss.get_or_insert(DataLoss::Replaced);
+            if !is_own && record.data_loss.is_none() {
+                tracing::warn!("data_dir was last used with other keys, or by a follower");
+                record.data_loss = Some(DataLoss::Replaced);
             }
             record.identities = identities;
         })

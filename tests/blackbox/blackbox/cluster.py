@@ -35,6 +35,8 @@ from .records import (
 
 UPLOAD_MBIT_S = 1000
 STOP_TIMEOUT_MS = 15_000
+# The documented result between a state sync and the next snapshot. The node then gets an empty disk.
+STATELESS_BACKUP_REFUSAL = "has no snapshot from that height on"
 
 
 class OldDisk(NamedTuple):
@@ -247,7 +249,8 @@ class Cluster:
         try:
             return await run_command(self.get_binary(node), *arguments, *flags)
         except CommandError as error:
-            self.history.errors.append(f"node {node}: {error}")
+            if arguments[0] != "backup" or STATELESS_BACKUP_REFUSAL not in str(error):
+                self.history.errors.append(f"node {node}: {error}")
             return None
 
     async def _replace_disk(self, node: int, disk: OldDisk | None, fault: Fault) -> None:
