@@ -35,7 +35,7 @@ from .records import (
 
 UPLOAD_MBIT_S = 1000
 STOP_TIMEOUT_MS = 15_000
-# The documented result between a state sync and the next snapshot. The node then gets an empty disk.
+# The documented result between a state sync and the next snapshot. The node gets an empty disk.
 STATELESS_BACKUP_REFUSAL = "has no snapshot from that height on"
 
 
