@@ -15,11 +15,12 @@ Blocks become missing, so peers replace them, and the core repeats the local rea
 
 **Cost.** A bad sector in `watermarks`, `lock`, `tip`, `node-record`, `intake/`, `staged/`, `epochs/` or a small value stops each start until an operator moves the file. Before, the node continued, and lost that data. A bad sector in a block's proof makes the whole block missing, and `backup` fails on any unreadable file that it used to omit. No format changed.
 
-**The sweep** (`read_faults` in the chain's test cluster) fails each read once, as a bad sector, and as the start of an outage. Beyond the six bugs, it found:
+**The sweep** (`read_faults` in the chain's test cluster) fails each read, `open`, `stat` and directory listing: once, as a bad sector, and as the start of an outage. Beyond the six bugs, it found:
 
 - A node whose only usable snapshot failed once, and whose peers had no state, waited for ever.
 - A failed read of a header made `backup` call an update "another history".
 - `archive export` blamed a lost header, and did not name the file.
+- After a failed `open`, `verify-data` reported an intact staged block as absent.
 
 Reading found more, each with a test except the first:
 
@@ -27,5 +28,3 @@ Reading found more, each with a test except the first:
 - The rebuilding of a lost `tip` skipped a block whose read failed, and so lowered the tip.
 - Pruning removed a block without saving its header.
 - Unreadable `addresses` or an unreadable rotated audit log counted as absent, and one `EIO` discarded the account index.
-
-The sweep fails no `open`, `stat` or directory listing.

@@ -254,7 +254,9 @@ impl Verifier<'_> {
                 // After a crash, a finalized block may still have its staged name.
                 let path = expected_root
                     .map(|root| block_file::format_staged_path(&root))
-                    .filter(|path| self.directory.disk.open_file(path, OpenMode::Read).is_ok())
+                    .filter(|path| {
+                        !matches!(open_if_present(&*self.directory.disk, path), Ok(None))
+                    })
                     .unwrap_or_else(|| block_file::format_finalized_path(height));
                 let header = self.verify_block_file(&path)?;
                 if let Some(header) = header

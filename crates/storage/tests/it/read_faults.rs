@@ -40,7 +40,12 @@ fn pruning_keeps_the_header_of_a_block_whose_read_failed() {
     sweep_reads(&disk, |disk, read_index| {
         let mut store = open_store(disk).0;
         disk.fail_read_after(read_index, ReadFault::Once);
-        (0..2).for_each(|_| store.prune_below(Height(5)).unwrap());
+        if (0..2).try_for_each(|_| store.prune_below(Height(5))).is_err() {
+            // A node stops at an error.
+            drop(store);
+            store = open_store(disk).0;
+            store.prune_below(Height(5)).unwrap();
+        }
         let (reader, has_failed) = (store.get_reader(), !disk.clear_read_faults().is_empty());
         assert_eq!(reader.get_first_retained_height(), Height(5));
         for block in &chain[1..5] {

@@ -75,7 +75,7 @@ impl Fixture {
     ) {
         let disks = initial_disks.map(MemoryDisk::copy_deep);
         let expected_output = command(self, &disks[0], &disks[1]).unwrap();
-        let read_counts = disks.each_ref().map(MemoryDisk::get_read_count);
+        let read_counts = disks.each_ref().map(MemoryDisk::get_access_count);
         let expected_files = [initial_disks[0], &disks[1]].map(read_files);
         sweep_reads(read_counts[0] + read_counts[1], |read_index, fault| {
             let [source, destination] = &initial_disks.map(MemoryDisk::copy_deep);

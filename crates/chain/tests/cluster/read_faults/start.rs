@@ -92,7 +92,7 @@ fn sweep_start(member_count: usize, crash: Crash) {
     let expected = fixture.start_node(&mut cluster).unwrap();
     assert!(expected.data_loss.is_none() && expected.tip_root == fixture.tip.root);
     assert!(expected.lock > Some(fixture.tip) && expected.pending_change.is_some());
-    let read_count = cluster.nodes[fixture.index].disk.get_read_count();
+    let read_count = cluster.nodes[fixture.index].disk.get_access_count();
     let expected_ranges = fixture.run_node(&mut cluster);
     let expected_files = read_files(&cluster.nodes[fixture.index].disk);
 

@@ -31,7 +31,12 @@ fn run_sync(cluster: &mut Cluster, target: Checkpoint, slot_count: u64) -> bool 
     cluster.send_command(CLIENT, ChainCommand::SetReachablePeers([SERVER].into_iter().collect()));
     cluster.run_for(SLOT_MS);
     (0..slot_count).any(|_| {
-        cluster.send_finalize(CLIENT, target);
+        // A replica verifies a proof, and so passes it on, only once it knows its epoch.
+        if cluster.nodes[CLIENT].process.as_ref().is_some_and(|process| {
+            process.view.get_epochs().get_sets().get_for_round(target.round).is_some()
+        }) {
+            cluster.send_finalize(CLIENT, target);
+        }
         cluster.run_for(SLOT_MS);
         cluster.nodes[CLIENT].process.as_ref().is_some_and(|process| {
             process.view.get_tip().compute_root() == target.root
@@ -44,9 +49,9 @@ fn sweep_sync(member_count: usize, faulty_index: usize) {
     let fixture = Fixture::new(member_count, Crash::Kill);
     let mut cluster = fixture.create_sync_cluster(faulty_index);
     let disk = cluster.nodes[faulty_index].disk.clone();
-    let earlier_count = disk.get_read_count();
+    let earlier_count = disk.get_access_count();
     assert!(run_sync(&mut cluster, fixture.tip, 6));
-    let read_count = disk.get_read_count() - earlier_count;
+    let read_count = disk.get_access_count() - earlier_count;
     let server_files = read_files(&cluster.nodes[SERVER].disk);
     assert!(!cluster.nodes[CLIENT].list_files("served-parents.0").is_empty(), "it synced no state");
 
@@ -62,7 +67,7 @@ fn sweep_sync(member_count: usize, faulty_index: usize) {
             assert_file_named(&error.to_string(), &failed_paths);
             cluster.restart_node(faulty_index);
         }
-        assert!(run_sync(&mut cluster, fixture.tip, 15));
+        assert!(run_sync(&mut cluster, fixture.tip, 15), "{:?}", cluster.nodes[CLIENT].error);
         cluster.assert_same_history(CLIENT, SERVER);
         // After a lasting failure, the client's copy of a block may replace the server's.
         let mut kept_files = server_files.clone();
