@@ -19,6 +19,7 @@ Blocks become missing, so peers replace them, and the core repeats the local rea
 
 - A node whose only usable snapshot failed once, and whose peers had no state, waited for ever.
 - A failed read of a header made `backup` call an update "another history".
+- An update dropped a header of the earlier backup whose read had failed.
 - `archive export` blamed a lost header, and did not name the file.
 - After a failed `open`, `verify-data` reported an intact staged block as absent.
 

@@ -5,12 +5,12 @@ use std::{error::Error, sync::Arc};
 use slotfin_chain::rebuild_final_state;
 use slotfin_storage::{
     Archive, ArchiveIndex, ChainReader, DataDirectory, Disk as _, EpochStore, ExportSetup,
-    MemoryDisk, OpenMode, copy_directory, export_archive, has_marker, update_backup,
+    MemoryDisk, OpenMode, copy_directory, create_backup, export_archive, has_marker, update_backup,
     verify_directory,
 };
 use slotfin_types::{Height, ValidatorSets};
 
-use super::{Crash, Fixture, assert_file_named, assert_same_files, read_files, sweep_reads};
+use super::{CRASHES, Fixture, assert_file_named, assert_same_files, read_files, sweep_reads};
 use crate::node::create_genesis_state;
 
 /// What a command prints.
@@ -18,10 +18,16 @@ type Output = Result<String, Box<dyn Error>>;
 /// Gets the source and the destination.
 type Command = fn(&Fixture, &MemoryDisk, &MemoryDisk) -> Output;
 
-fn copy_data(fixture: &Fixture, source: &MemoryDisk, destination: &MemoryDisk) -> Output {
-    let copy = if has_marker(destination)? { update_backup } else { copy_directory };
+fn write_backup(fixture: &Fixture, source: &MemoryDisk, destination: &MemoryDisk) -> Output {
+    let copy = if has_marker(destination)? { update_backup } else { create_backup };
     let (destination, node) = (Arc::new(destination.clone()), Some(fixture.get_node()));
     let report = copy(source, destination, &fixture.spec, node, &|_| true, &mut drop)?;
+    Ok(format!("{report:?}"))
+}
+
+fn restore_backup(fixture: &Fixture, source: &MemoryDisk, destination: &MemoryDisk) -> Output {
+    let (destination, node) = (Arc::new(destination.clone()), Some(fixture.get_node()));
+    let report = copy_directory(source, destination, &fixture.spec, node, &|_| true, &mut drop)?;
     Ok(format!("{report:?}"))
 }
 
@@ -102,8 +108,8 @@ impl Fixture {
     }
 }
 
-fn list_fixtures() -> [Fixture; 2] {
-    [Fixture::new(1, Crash::PowerLoss), Fixture::new(4, Crash::Kill)]
+fn list_fixtures() -> Vec<Fixture> {
+    [1, 4].into_iter().flat_map(|count| CRASHES.map(|crash| Fixture::new(count, crash))).collect()
 }
 
 fn assert_no_marker(destination: &MemoryDisk) {
@@ -114,16 +120,16 @@ fn assert_no_marker(destination: &MemoryDisk) {
 fn a_first_backup_is_complete_or_has_no_marker() {
     for fixture in list_fixtures() {
         let disks = [&fixture.disks[fixture.index], &MemoryDisk::default()];
-        fixture.sweep_command(copy_data, disks, assert_no_marker);
+        fixture.sweep_command(write_backup, disks, assert_no_marker);
     }
 }
 
 #[test]
 fn an_updated_backup_stays_restorable() {
     for fixture in list_fixtures() {
-        let backup = fixture.create_output(copy_data, &fixture.earlier_disks[1]);
-        fixture.sweep_command(copy_data, [&fixture.disks[fixture.index], &backup], |backup| {
-            fixture.create_output(copy_data, backup);
+        let backup = fixture.create_output(write_backup, &fixture.earlier_disks[1]);
+        fixture.sweep_command(write_backup, [&fixture.disks[fixture.index], &backup], |backup| {
+            fixture.create_output(restore_backup, backup);
         });
     }
 }
@@ -131,8 +137,8 @@ fn an_updated_backup_stays_restorable() {
 #[test]
 fn a_restore_is_complete_or_has_no_marker() {
     for fixture in list_fixtures() {
-        let backup = fixture.create_output(copy_data, &fixture.disks[fixture.index]);
-        fixture.sweep_command(copy_data, [&backup, &MemoryDisk::default()], assert_no_marker);
+        let backup = fixture.create_output(write_backup, &fixture.disks[fixture.index]);
+        fixture.sweep_command(restore_backup, [&backup, &MemoryDisk::default()], assert_no_marker);
     }
 }
 
@@ -140,7 +146,7 @@ fn a_restore_is_complete_or_has_no_marker() {
 fn sweep_reading_command(command: Command) {
     for fixture in list_fixtures() {
         let disk = &fixture.disks[fixture.index];
-        for source in [disk, &fixture.create_output(copy_data, disk)] {
+        for source in [disk, &fixture.create_output(write_backup, disk)] {
             fixture.sweep_command(command, [source, &MemoryDisk::default()], |_| {});
         }
     }

@@ -10,7 +10,8 @@ mod sync;
 use std::{collections::BTreeMap, sync::Arc};
 
 use slotfin_storage::{
-    DataDirectory, Disk as _, IntakeLog, MemoryDisk, OpenMode, ReadFault, ValueFile, WatermarkFile,
+    ChainReader, DataDirectory, Disk as _, IntakeLog, MemoryDisk, OpenMode, ReadFault, ValueFile,
+    WatermarkFile,
 };
 use slotfin_types::{
     ChainSpec, Change, Checkpoint, Epoch, Height, NodeIndex, NodeSignature, Payment, Reference,
@@ -23,6 +24,7 @@ use crate::{
 };
 
 const FAULTS: [ReadFault; 3] = [ReadFault::Once, ReadFault::BadSector, ReadFault::Outage];
+const CRASHES: [Crash; 2] = [Crash::Kill, Crash::PowerLoss];
 /// The values that a node stores beside its chain.
 const VALUE_NAMES: [&str; 4] = ["evidence", "reputation", "debts", "rollback"];
 
@@ -77,6 +79,16 @@ fn assert_files_kept(disk: &MemoryDisk, expected: &Files) {
 fn assert_file_named(error: &str, failed_paths: &[String]) {
     let is_named = |path: &String| error.contains(path.trim_start_matches("backup-update/"));
     assert!(failed_paths.iter().any(is_named), "{error:?} names none of {failed_paths:?}");
+}
+
+/// Restores the header records that a power loss has dropped, as a node's scrub does.
+fn link_headers(reader: &ChainReader) {
+    for range in reader.list_stored_ranges() {
+        let mut child = reader.read_header(Height(*range.end())).ok();
+        while let Some(header) = child {
+            child = reader.link_parent(&header).unwrap();
+        }
+    }
 }
 
 /// Calls `run_case` with each of `read_count` reads and each fault.
@@ -154,7 +166,7 @@ impl Fixture {
         let mut disks = Vec::from_iter(nodes.into_iter().map(|node| node.disk));
         save_node_files(&disks[1], &spec, slot);
         if let Crash::PowerLoss = crash {
-            disks[1].lose_power(1);
+            disks.iter().for_each(|disk| disk.lose_power(1));
             // No fsync of this block's directories follows its commit.
             let path = format!("blocks/00000000/{tip_height:012}.block");
             _ = disks[1].rename_file(&path, &format!("staged/{}.block", tip.root));

@@ -9,7 +9,8 @@ use slotfin_storage::{
 use slotfin_types::{Checkpoint, DataLoss, Hash, Height, Payment, Slot, Watermarks};
 
 use super::{
-    Crash, Fixture, VALUE_NAMES, assert_file_named, assert_files_kept, read_files, sweep_reads,
+    Crash, Fixture, VALUE_NAMES, assert_file_named, assert_files_kept, link_headers, read_files,
+    sweep_reads,
 };
 use crate::{
     harness::{Cluster, SLOT_MS},
@@ -60,15 +61,8 @@ impl Fixture {
         let view = cluster.nodes[self.index].get_view();
         let state_height = view.get_balance(&derive_account(0)).map(|(_, height)| height);
         assert_eq!(state_height, Ok(view.get_tip().height));
-        // A node's background check restores the header records that a power loss has dropped.
-        let reader = view.get_reader();
-        let missing_ranges = reader.get_missing_ranges();
-        for range in reader.list_stored_ranges() {
-            let mut child = reader.read_header(Height(*range.end())).ok();
-            while let Some(header) = child {
-                child = reader.link_parent(&header).unwrap();
-            }
-        }
+        let missing_ranges = view.get_reader().get_missing_ranges();
+        link_headers(view.get_reader());
         missing_ranges
     }
 

@@ -3,7 +3,9 @@
 use slotfin_storage::{Disk as _, ReadFault};
 use slotfin_types::{ChainCommand, Checkpoint};
 
-use super::{Crash, Fixture, assert_file_named, assert_files_kept, read_files, sweep_reads};
+use super::{
+    CRASHES, Fixture, assert_file_named, assert_files_kept, link_headers, read_files, sweep_reads,
+};
 use crate::harness::{Cluster, SLOT_MS};
 
 const SERVER: usize = 0;
@@ -46,12 +48,18 @@ fn run_sync(cluster: &mut Cluster, target: Checkpoint, slot_count: u64) -> bool 
 }
 
 fn sweep_sync(member_count: usize, faulty_index: usize) {
-    let fixture = Fixture::new(member_count, Crash::Kill);
+    CRASHES
+        .into_iter()
+        .for_each(|crash| sweep_fixture(&Fixture::new(member_count, crash), faulty_index));
+}
+
+fn sweep_fixture(fixture: &Fixture, faulty_index: usize) {
     let mut cluster = fixture.create_sync_cluster(faulty_index);
     let disk = cluster.nodes[faulty_index].disk.clone();
     let earlier_count = disk.get_access_count();
     assert!(run_sync(&mut cluster, fixture.tip, 6));
     let read_count = disk.get_access_count() - earlier_count;
+    link_headers(cluster.nodes[SERVER].get_view().get_reader());
     let server_files = read_files(&cluster.nodes[SERVER].disk);
     assert!(!cluster.nodes[CLIENT].list_files("served-parents.0").is_empty(), "it synced no state");
 
@@ -69,6 +77,7 @@ fn sweep_sync(member_count: usize, faulty_index: usize) {
         }
         assert!(run_sync(&mut cluster, fixture.tip, 15), "{:?}", cluster.nodes[CLIENT].error);
         cluster.assert_same_history(CLIENT, SERVER);
+        link_headers(cluster.nodes[SERVER].get_view().get_reader());
         // After a lasting failure, the client's copy of a block may replace the server's.
         let mut kept_files = server_files.clone();
         kept_files.retain(|path, _| {
