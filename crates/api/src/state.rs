@@ -67,6 +67,7 @@ pub(crate) struct ApiState {
     pub(crate) set_summaries: FairQueue,
     pub(crate) handovers: HandoverJson,
     pub(crate) scrapes: FairQueue,
+    pub(crate) signature_checks: FairQueue,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
@@ -79,7 +80,6 @@ pub(crate) struct ApiState {
     staleness: StalenessMonitor,
     sync_stall: SyncStallMonitor,
     lookups: FairQueue,
-    signature_checks: FairQueue,
     changes: watch::Sender<()>,
 }
 

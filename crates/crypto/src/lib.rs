@@ -21,7 +21,7 @@ mod wallet_file;
 pub use cpu_time::get_thread_cpu_time;
 pub use ed25519::{
     DEVNET_WALLET_BALANCE, InvalidAccount, SignatureBackend, WalletKey, check_account,
-    compute_devnet_balance, find_valid_accounts, is_framed_root, verify_entries,
+    check_new_keys, compute_devnet_balance, find_valid_accounts, is_framed_root, verify_entries,
     verify_identity_signatures, verify_payment, verify_payments, verify_signer, verify_transaction,
     verify_transactions,
 };

@@ -1,7 +1,10 @@
 //! `POST /v1/transactions`, and the routes of lanes and of the supply.
 
 use serde_json::{Value, json};
-use slotfin_types::{LaneId, Outcome, PaymentSignature, SignedTransaction, Slot, api::ErrorCode};
+use slotfin_types::{
+    AccountKey, LaneId, Operation, Outcome, PaymentSignature, SignedTransaction, SignerSet, Slot,
+    api::ErrorCode,
+};
 
 use crate::{
     client::{TestServer, assert_error},
@@ -102,4 +105,54 @@ async fn a_lane_is_never_read_below_min_height_or_at_a_stale_node() {
     for path in [&path, "/v1/supply"] {
         assert_error(server.get(path).await, 503, ErrorCode::NoFinality, &[]).await;
     }
+}
+
+#[tokio::test]
+async fn the_successors_of_a_malformed_transaction_are_refused() {
+    let server = TestServer::start();
+    let create_item = |lane, lane_count, transfer_count| {
+        let mut signed = create_split(transfer_count);
+        (signed.transaction.lane, signed.transaction.lane_count) = (LaneId([lane; 16]), lane_count);
+        json!(signed)
+    };
+    let mut unknown_operation = create_item(2, 0, 1);
+    unknown_operation["operations"][0]["type"] = json!("swap");
+    let items = json!([
+        create_item(1, 0, 0),
+        unknown_operation,
+        create_item(1, 1, 1),
+        create_item(2, 1, 1),
+        create_item(3, 1, 1),
+        // A replacement closes the gap.
+        create_item(1, 0, 1),
+        create_item(1, 1, 2),
+    ]);
+    let expected = [
+        "malformed",
+        "malformed",
+        "would_decline",
+        "would_decline",
+        "pending",
+        "pending",
+        "pending",
+    ];
+    assert_eq!(submit_items(&server, items).await, expected);
+    assert_eq!(server.node.state.lock().pending_ids.len(), 3);
+}
+
+#[tokio::test]
+async fn an_invalid_key_of_a_new_signer_set_is_not_reported_as_a_bad_signature() {
+    let server = TestServer::start();
+    server.node.state.lock().refusal = Some(ErrorCode::BadSignature);
+    let valid_key = slotfin_crypto::WalletKey::derive_devnet(0).get_account();
+    let items = [valid_key, AccountKey::default()]
+        .map(|key| create_transaction(vec![Operation::SetSigners(SignerSet::new(vec![key], 1))]));
+    let response = server.post("/v1/transactions", json!(items).to_string()).await;
+    let [valid, invalid]: [Value; 2] = response.json().await.unwrap();
+    assert_eq!(
+        [&valid["error"]["code"], &invalid["error"]["code"]],
+        ["bad_signature", "malformed"]
+    );
+    let message = invalid["error"]["message"].as_str().unwrap();
+    assert!(message.contains("operations[0]") && message.contains(&"0".repeat(64)), "{message}");
 }

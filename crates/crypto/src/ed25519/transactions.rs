@@ -58,7 +58,8 @@ pub fn verify_transactions(
     }))
 }
 
-fn check_new_keys(transaction: &Transaction) -> Result<(), TransactionError> {
+/// Checks that each key of a new signer set has prime order.
+pub fn check_new_keys(transaction: &Transaction) -> Result<(), TransactionError> {
     transaction.operations.iter().enumerate().try_for_each(|(index, operation)| match operation {
         Operation::SetSigners(set) => (set.keys.iter().try_for_each(check_account))
             .map_err(|error| TransactionError::InvalidSignerSet(index, error.to_string())),

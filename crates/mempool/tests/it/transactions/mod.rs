@@ -4,6 +4,7 @@ mod admission;
 mod authorization;
 mod batches;
 mod blocks;
+mod lanes;
 mod shares;
 
 use std::ops::Range;
