@@ -21,7 +21,7 @@ one of 64 expiry slots and asks no node about it, so the node can repeat the tri
 | A random lane | It stays in the state for ever. |
 
 **Limit.** Two equal commands without `--name`, in one slot, with different state directories and through the same lying node, can make three
-payments. A single command cannot pay twice.
+payments, unless they [list an honest node too](defaults-of-trust.md). A single command cannot pay twice.
 
 **Cost.** One signature check. A second attempt expires up to 63 slots later.
 

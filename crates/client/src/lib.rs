@@ -23,6 +23,7 @@ mod allowance;
 mod backoff;
 mod batcher;
 mod client;
+mod cross_check;
 mod endpoint;
 mod error;
 mod events;

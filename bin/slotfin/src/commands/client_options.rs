@@ -24,7 +24,8 @@ pub struct NodeOptions {
         default_value = "http://127.0.0.1:8100"
     )]
     urls: Vec<String>,
-    /// Use nodes of this chain only [default: the chain of the first node that answers]
+    /// Use nodes of this chain only [default: the chain of the first node that answers; a command that
+    /// signs refuses another one than its sender last used]
     #[arg(long, env = "SLOTFIN_CHAIN_ID", value_name = "HEX")]
     pub chain_id: Option<Hash>,
     /// Stop retrying a request after this many seconds
@@ -113,4 +114,17 @@ pub fn report_undecided(id: PaymentId, cause: impl std::fmt::Display) -> Payment
         "warning: {cause}\nThe payment may still be finalized, or already is. Before you pay again, run: slotfin status {id} --wait"
     );
     PaymentResponse::without_block(id, PaymentStatus::Unknown)
+}
+
+/// `response`, or the status `unknown` if it is terminal and the other nodes of `--node` dispute it.
+pub async fn cross_check_status(client: &Client, response: PaymentResponse) -> PaymentResponse {
+    let PaymentResponse { id, status, .. } = response;
+    let has_status = async |node: &Client| Ok(node.get_payment_status(id).await?.status == status);
+    match status.is_terminal() && client.is_result_disputed(has_status).await {
+        true => report_undecided(
+            id,
+            format!("one node reports {status}, but another denies it; check --node"),
+        ),
+        false => response,
+    }
 }

@@ -83,7 +83,15 @@ impl Output {
     /// Returns `result`, after printing its error as JSON if that was requested.
     pub fn report_error(self, result: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
         if let Err(error) = &result {
-            self.print_json_error(&get_error_code(error), &format!("{error:#}"))?;
+            let mut fields =
+                json!({ "code": get_error_code(error), "message": format!("{error:#}") });
+            // A plain payment has the code `insufficient_funds` for every cause of a decline.
+            if let Some(ClientError::Refused { detail, .. }) = find_client_error(error)
+                && let Some(decline_code) = detail.decline_code
+            {
+                fields["decline_code"] = json!(decline_code);
+            }
+            self.print_error_object(fields)?;
         }
         result
     }
@@ -104,19 +112,26 @@ impl Output {
 
     /// Prints an error object if JSON was requested.
     pub fn print_json_error(self, code: &str, message: &str) -> anyhow::Result<()> {
+        self.print_error_object(json!({ "code": code, "message": message }))
+    }
+
+    fn print_error_object(self, fields: serde_json::Value) -> anyhow::Result<()> {
         if self.json {
-            self.print_result(&json!({ "error": { "code": code, "message": message } }), "")?;
+            self.print_result(&json!({ "error": fields }), "")?;
         }
         Ok(())
     }
 }
 
-fn get_error_code(error: &anyhow::Error) -> String {
-    let client_error = match error.downcast_ref() {
+fn find_client_error(error: &anyhow::Error) -> Option<&ClientError> {
+    match error.downcast_ref() {
         Some(SubmitError::NotAccepted(cause)) => Some(cause),
         _ => error.downcast_ref(),
-    };
-    match (client_error, error.downcast_ref()) {
+    }
+}
+
+fn get_error_code(error: &anyhow::Error) -> String {
+    match (find_client_error(error), error.downcast_ref()) {
         (Some(ClientError::Refused { detail, .. }), _) => detail.code.to_string(),
         (Some(ClientError::Unreachable { .. } | ClientError::NoResponse { .. }), _) => {
             "unavailable".into()

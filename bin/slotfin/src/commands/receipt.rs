@@ -69,8 +69,8 @@ struct VerifyArgs {
     #[arg(long, requires = "reference")]
     amount: Option<u64>,
     /// Require the order's reference. Without it, the receipt of an earlier order with the same
-    /// recipient and amount would pass
-    #[arg(long, value_name = "HEX")]
+    /// recipient and amount would pass. It needs --to and --amount, because anyone can copy a reference
+    #[arg(long, value_name = "HEX", requires = "recipient", requires = "amount")]
     reference: Option<Reference>,
 }
 

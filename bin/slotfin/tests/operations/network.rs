@@ -96,14 +96,17 @@ fn make_payments(workspace: &Workspace, recipient: &str) -> String {
 fn check_receipts(workspace: &Workspace, recipient: &str) {
     let format_command =
         |file: &str| format!("receipt verify {file} --genesis network/genesis.json");
-    let verify_paid = format!("{} --reference {:032}", format_command("paid.json"), 1);
+    let verify_paid = format_command("paid.json");
+    let verify_order = format!("{verify_paid} --reference {:032}", 1);
     assert_eq!(
-        workspace.expect_success(&format!("{verify_paid} --to {recipient} --amount 1250"))["paid"],
+        workspace.expect_success(&format!("{verify_order} --to {recipient} --amount 1250"))["paid"],
         true
     );
     assert_eq!(workspace.get_field(&format_command("moved.json"), "amount"), "1250");
-    workspace
-        .expect_error(&format!("{verify_paid} --amount 1251"), "amount is 1250, expected 1251");
+    workspace.expect_error(
+        &format!("{verify_order} --to {recipient} --amount 1251"),
+        "amount is 1250, expected 1251",
+    );
     assert_eq!(
         workspace.expect_error(&format_command("declined.json"), "no money moved")["code"],
         "declined"

@@ -43,6 +43,7 @@ fn a_split_is_paid_whole_or_not_at_all_and_has_a_receipt() {
         network.expect_output(&format!("{verify} --to @21 --amount 900"), 1, "of another payment");
         let receipt = fs::read_to_string(network.resolve_path(file)).unwrap();
         network.write_file(file, &receipt.replace("\"amount\": \"100\"", "\"amount\": \"101\""));
+        let verify = format!("{verify} --to @21 --amount 101");
         network.expect_output(&verify, 1, "is no proof of payment");
     }
 }
@@ -174,6 +175,8 @@ fn the_issuer_mints_recovers_a_frozen_wallet_and_burns() {
     network.expect_output("receipt verify freeze.json --genesis genesis.json", 0, "freeze @1");
     assert_eq!(network.expect_success("account @1 @node")["is_frozen"], true);
     network.expect_output("pay --devnet-wallet 1 --to @2 --amount 1 @node", 1, "frozen");
+    let frozen_code = r#""decline_code":"frozen""#;
+    network.expect_output("pay --devnet-wallet 2 --to @1 --amount 1 @node --json", 1, frozen_code);
     network.expect_success("backup backup --config node-0.toml");
     let export = network.expect_success("export-balances --config node-0.toml --data-dir backup");
     assert_eq!(export["total_balance"], (SUPPLY + 1_000).to_string());
@@ -188,6 +191,7 @@ fn the_issuer_mints_recovers_a_frozen_wallet_and_burns() {
     for flag in ["--dry-run", ""] {
         network.expect_output(&format!("{payroll} {flag}"), 1, "row 2 (pay 5 to @1");
     }
+    network.expect_output(&format!("{payroll} --json"), 1, &format!(r#"{frozen_code},"row":2"#));
     let frozen_payer = payroll.replace("wallet 0", "wallet 1");
     network.expect_output(&format!("{frozen_payer} --dry-run"), 1, "the payer is frozen");
     network.write_file("payroll.csv", &format!("to,amount\n{other_row}"));
@@ -244,7 +248,7 @@ fn the_receipt_of_a_seizure_is_not_shown_as_a_payment() {
     let seizure = format!("issuer seize @1 {order} --name theft --devnet-wallet 30 @node");
     let id = network.expect_success(&seizure)["id"].take();
     network.expect_success(&format!("receipt fetch {} --out r.json @node", id.as_str().unwrap()));
-    let command = format!("receipt verify r.json --genesis genesis.json {order}");
+    let command = format!("receipt verify r.json --genesis genesis.json --to @30 {order}");
     let result = network.expect_success(&command);
     assert_eq!([&result["kind"], &result["transaction_id"]], [&json!("seize"), &id]);
     network.expect_output(&command, 0, "seized     600");

@@ -178,7 +178,7 @@ fn an_archive_url_without_a_scheme_is_refused_without_its_password() {
 }
 
 #[test]
-fn a_receipt_is_not_compared_with_an_order_without_its_reference() {
+fn a_receipt_is_not_compared_with_a_part_of_an_order() {
     let network = FixtureNetwork::new();
     let payment = network.read_json("receipt.json")["payment"].take();
     let [recipient, amount, reference] =
@@ -186,6 +186,9 @@ fn a_receipt_is_not_compared_with_an_order_without_its_reference() {
     let command = "receipt verify receipt.json --genesis genesis.json";
     for flags in [format!("--to {recipient}"), format!("--amount {amount}")] {
         network.expect_output(&format!("{command} {flags}"), 2, "--reference");
+    }
+    for flag in [format!("--to {recipient}"), format!("--amount {amount}")] {
+        network.expect_output(&format!("{command} {flag} --reference {reference}"), 2, "required");
     }
     let command = format!("{command} --to {recipient} --amount {amount} --reference");
     network.expect_success(&format!("{command} {reference}"));

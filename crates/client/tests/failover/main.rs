@@ -353,6 +353,14 @@ async fn equal_transfers_of_separate_calls_are_separate_payments() {
     assert!(result.is_err_and(|error| error.to_string().contains("the next 128 expiry slots")));
 }
 
+#[tokio::test]
+#[should_panic(expected = "two clients have signed one payment")]
+async fn known_issue_equal_transfers_of_two_clients_are_one_payment() {
+    let first = sign_vector(&start_nodes([Router::new()]).await).await;
+    let second = sign_vector(&start_nodes([Router::new()]).await).await;
+    assert_ne!(first.id, second.id, "two clients have signed one payment");
+}
+
 /// Refuses the amount 7, and finalizes half of the awaited payments with each answer.
 fn mock_batch_node(request_count: Arc<AtomicUsize>) -> Router {
     let describe = |id, status| json!(PaymentResponse::without_block(id, status));

@@ -3,10 +3,13 @@
 use std::process::ExitCode;
 
 use slotfin_client::{Client, ClientError, SignedPayment, SubmitError, WalletKey, check_account};
-use slotfin_types::{AccountKey, Reference, api::PaymentResponse};
+use slotfin_types::{
+    AccountKey, Reference,
+    api::{PaymentResponse, PaymentStatus},
+};
 
 use crate::commands::{
-    client_options::report_undecided,
+    client_options::{cross_check_status, report_undecided},
     transaction::{SettlementOptions, SigningAttempts, TransactionCommand},
 };
 
@@ -40,7 +43,7 @@ impl PlainPayment {
         let signer = command.load_signer()?;
         check_account(&self.recipient).map_err(ClientError::InvalidRecipient)?;
         command.settlement.nodes.run_with_client(async |client| {
-            self.settle_payment(&client, &signer.get_keys()[0], &command.settlement).await
+            self.settle_payment(&client, &signer.get_keys()[0], command).await
         })
     }
 
@@ -48,19 +51,25 @@ impl PlainPayment {
         &self,
         client: &Client,
         wallet: &WalletKey,
-        options: &SettlementOptions,
+        command: &TransactionCommand,
     ) -> anyhow::Result<ExitCode> {
+        let options = &command.settlement;
         let (SettlementOptions { output, timeout, .. }, recipient) = (options, self.recipient);
+        let report_unsent = |error: anyhow::Error| match self.identity {
+            PaymentIdentity::Fixed(..) => output.report_undecided_error(error.context(
+                "nothing was sent, but an earlier command with this --expiry-slot may have paid; \
+                 repeat the command with the same --reference and --expiry-slot",
+            )),
+            _ => Err(error),
+        };
+        if let Err(error) = command.check_chain(client, wallet.get_account(), None, true).await {
+            return report_unsent(error);
+        }
         let mut attempts = SigningAttempts::default();
         let result = loop {
             let signed = match self.sign_payment(client, wallet, options, &attempts).await {
-                Err(error) if matches!(self.identity, PaymentIdentity::Fixed(..)) => {
-                    return output.report_undecided_error(error.context(
-                        "nothing was sent, but an earlier command with this --expiry-slot may have \
-                         paid; repeat the command unchanged",
-                    ));
-                }
-                result => result?,
+                Ok(signed) => signed,
+                Err(error) => return report_unsent(error),
             };
             // Printed first, so that an interrupted command leaves the id to ask about.
             eprintln!(
@@ -75,8 +84,9 @@ impl PlainPayment {
                 sending.await
             };
             let PaymentIdentity::NewExpirySlot(_) = self.identity else { break result };
-            let is_signature_finalized = client.is_payment_signature_finalized(&signed);
-            if let Some(result) = attempts.confirm_signature(result, is_signature_finalized).await {
+            let is_own =
+                async |client: &Client| client.is_payment_signature_finalized(&signed).await;
+            if let Some(result) = attempts.confirm_signature(client, result, is_own).await {
                 break result;
             }
         };
@@ -84,7 +94,13 @@ impl PlainPayment {
             Err(SubmitError::Undecided(id, cause)) => {
                 output.print_payment(&report_undecided(id, cause), true)
             }
-            result => output.print_payment(&result?, self.needs_wait()),
+            result => {
+                let response = cross_check_status(client, result?).await;
+                output.print_payment(
+                    &response,
+                    self.needs_wait() || response.status == PaymentStatus::Unknown,
+                )
+            }
         }
     }
 

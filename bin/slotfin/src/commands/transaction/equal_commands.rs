@@ -55,14 +55,19 @@ impl SigningAttempts {
     /// must sign another id.
     pub async fn confirm_signature(
         &mut self,
+        client: &Client,
         result: Result<PaymentResponse, SubmitError>,
-        is_signature_finalized: impl Future<Output = Result<bool, ClientError>>,
+        is_signature_finalized: impl AsyncFn(&Client) -> Result<bool, ClientError>,
     ) -> Option<Result<PaymentResponse, SubmitError>> {
         let Ok(PaymentResponse { id, status: PaymentStatus::Finalized, .. }) = result else {
             return Some(result);
         };
-        match is_signature_finalized.await {
+        let is_preempted = async |node: &Client| Ok(!is_signature_finalized(node).await?);
+        match is_signature_finalized(client).await {
             Ok(true) => Some(result),
+            Ok(false) if client.is_result_disputed(is_preempted).await => {
+                Some(Ok(report_undecided(id, "the nodes show different signatures of this id")))
+            }
             Ok(false) if self.preempted_count + 1 < MAX_ATTEMPT_COUNT => {
                 self.preempted_count += 1;
                 eprintln!("payment {id} is that of an equal command, so this one signs another");

@@ -3,17 +3,27 @@
 
 use std::collections::HashSet;
 
-use slotfin_client::{Client, ClientError, LaneProgress};
+use anyhow::anyhow;
+use slotfin_client::{Client, ClientError, LaneError, LaneProgress, Rejection};
 use slotfin_ledger::RECORD_CHARGE;
-use slotfin_types::{AccountKey, Height, Operation, api::AllowanceResponse};
+use slotfin_types::{
+    AccountKey, DeclineCode, Height, Operation,
+    api::{AllowanceResponse, ErrorCode},
+};
 
 use super::{describe_operation, sum_amounts};
 
 /// Why the chain would not pay all rows.
 pub struct Shortfall {
-    pub message: String,
+    /// [`LaneError::Rejected`] for a frozen account, like a node's refusal of its row.
+    pub error: anyhow::Error,
     /// The height as of which that holds.
     pub height: Height,
+}
+
+fn create_frozen_error(message: String, operation_index: Option<usize>) -> anyhow::Error {
+    let (decline_code, error_code) = (Some(DeclineCode::Frozen), Some(ErrorCode::WouldDecline));
+    LaneError::Rejected(Rejection { decline_code, error_code, operation_index, message }).into()
 }
 
 /// Compares the `operations` after `progress` with the accounts, and with the allowance of `payer`. `None`
@@ -33,16 +43,14 @@ pub async fn find_shortfall(
     let Some(recipients) = recipients.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let account = client.get_account(payer, progress.height).await?;
     if account.is_frozen {
-        return Ok(Some(Shortfall {
-            message: "the payer is frozen".into(),
-            height: account.height,
-        }));
+        let error = create_frozen_error("the payer is frozen".into(), None);
+        return Ok(Some(Shortfall { error, height: account.height }));
     }
     let (total, balance) = (sum_amounts(rows), account.balance);
     if total > balance.into() {
         let message =
             format!("the unpaid rows total {total}, but the payer's balance is {balance}");
-        return Ok(Some(Shortfall { message, height: account.height }));
+        return Ok(Some(Shortfall { error: anyhow!(message), height: account.height }));
     }
     let AllowanceResponse {
         height,
@@ -55,13 +63,14 @@ pub async fn find_shortfall(
     } = client.query_allowance(payer, recipients.iter().copied(), total as u64).await?;
     let frozen_keys = HashSet::<_>::from_iter(frozen_recipients);
     if let Some(index) = recipients.iter().position(|recipient| frozen_keys.contains(recipient)) {
+        let index = progress.applied_count + index;
         let message = format!(
-            "row {} ({}): the recipient is frozen; remove the rows of all {} frozen recipients",
-            progress.applied_count + index + 1,
-            describe_operation(&rows[index]),
+            "the recipient is frozen, and the unpaid rows have {} frozen recipients",
             frozen_keys.len()
         );
-        return Ok(Some(Shortfall { message, height }));
+        let row = format!("row {} ({})", index + 1, describe_operation(&operations[index]));
+        let error = create_frozen_error(message, Some(index)).context(row);
+        return Ok(Some(Shortfall { error, height }));
     }
     let lane_account_count = if is_new_lane { RECORD_CHARGE.into() } else { 0 };
     if new_account_count.saturating_add(lane_account_count) > available_count {
@@ -71,7 +80,7 @@ pub async fn find_shortfall(
              {limit} ({limit_value}). Pay fewer new recipients now, or raise the balance; a used allowance \
              returns over about two days"
         );
-        return Ok(Some(Shortfall { message, height }));
+        return Ok(Some(Shortfall { error: anyhow!(message), height }));
     }
     if new_account_count > available_count_after_total {
         eprintln!(

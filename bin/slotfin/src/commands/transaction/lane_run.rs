@@ -2,7 +2,7 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::{Context as _, anyhow, bail, ensure};
+use anyhow::{Context as _, bail, ensure};
 use slotfin_client::{
     Client, ClientError, LaneError, LaneOptions, LanePosition, LaneProgress, LaneSigner,
     LaneWriter, VerificationError,
@@ -91,7 +91,7 @@ impl<'a> LaneRun<'a> {
                 find_shortfall(self.client, self.sender, self.operations, progress, is_new_lane);
             let (height, error) = match shortfall.await {
                 Ok(None) => break,
-                Ok(Some(Shortfall { message, height })) => (height, anyhow!(message)),
+                Ok(Some(Shortfall { error, height })) => (height, error),
                 Err(error) => {
                     let message = format!(
                         "an earlier command may have paid, so repeat this one; cannot read the \
@@ -111,10 +111,17 @@ impl<'a> LaneRun<'a> {
 
     /// Sends the remaining operations, and prints a summary.
     pub async fn write_operations(self) -> anyhow::Result<ExitCode> {
-        self.check_funds().await.context("nothing was sent")?;
+        let rejection = match self.check_funds().await {
+            Ok(()) => None,
+            Err(error) => match error.downcast_ref() {
+                Some(rejection @ LaneError::Rejected(_)) => Some(rejection.clone()),
+                _ => return Err(error.context("nothing was sent")),
+            },
+        };
         let totals = self.compute_totals();
-        let mut result = match self.get_remaining() {
-            [] => Ok(self.writer.get_progress()),
+        let mut result = match (rejection, self.get_remaining()) {
+            (Some(rejection), _) => Err(rejection),
+            (None, []) => Ok(self.writer.get_progress()),
             _ => tokio::select! {
                 result = self.writer.write_operations() => result,
                 () = self.report_progress() => unreachable!("progress reports never end"),
@@ -159,8 +166,20 @@ impl<'a> LaneRun<'a> {
     }
 
     /// With `--genesis`: the last transaction applied at a digest that covers all earlier operations.
+    /// Without it: no other node disputes that.
     async fn verify_completion(&self, progress: LaneProgress) -> anyhow::Result<()> {
-        let Some(trust) = self.options.get_trust() else { return Ok(()) };
+        let end = self.start.add_operations(self.operations);
+        let Some(trust) = self.options.get_trust() else {
+            let has_rows = async |node: &Client| {
+                let record = node.get_lane(self.sender, end.lane, Height(0)).await?;
+                Ok(record.count > end.count || record.digest == end.digest)
+            };
+            ensure!(
+                !self.client.is_result_disputed(has_rows).await,
+                "one of them denies it; check --node"
+            );
+            return Ok(());
+        };
         let id = progress.last_transaction_id.context("the lane has no last_transaction_id")?;
         let context = || format!("transaction {id}");
         let receipt = self.client.fetch_receipt(id).await.with_context(context)?;
@@ -168,7 +187,7 @@ impl<'a> LaneRun<'a> {
         let transaction = trust
             .run_verifier(&kept, |verifier| verifier.verify_transaction(&receipt))?
             .with_context(context)?;
-        let expected = (self.sender, self.start.add_operations(self.operations));
+        let expected = (self.sender, end);
         let actual = (transaction.sender, LanePosition::after_transaction(&transaction));
         ensure!(actual == expected, "transaction {id} does not end with these rows");
         Ok(())

@@ -4,6 +4,7 @@
 mod drafting;
 mod equal_commands;
 mod funds;
+mod known_chains;
 mod lane_name;
 mod lane_run;
 mod options;
@@ -27,7 +28,7 @@ pub use self::{
     options::{SettlementOptions, TransactionCommand, TransactionOptions, refuse_flags},
     summary::{describe_operation, sum_amounts},
 };
-use super::client_options::report_undecided;
+use super::client_options::{cross_check_status, report_undecided};
 
 /// [`send_operations`], unless `options` are a usage error.
 pub fn run_transaction(
@@ -57,7 +58,10 @@ pub fn send_operations(
                     LaneRun::start(&client, &options.settlement, &signer, start, &operations, true);
                 options.finish_run(&client, &signer, run.await?).await
             }
-            None => settle_without_lane(&client, &options.settlement, &signer, &operations).await,
+            None => {
+                options.check_chain(&client, signer.get_account(), None, true).await?;
+                settle_without_lane(&client, &options.settlement, &signer, &operations).await
+            }
         })
     });
     options.settlement.report_error(result)
@@ -90,15 +94,14 @@ async fn settle_without_lane(
             }
         };
         let result = options.timeout.apply_timeout(client, id, settlement).await;
-        if let Some(result) =
-            attempts.confirm_signature(result, client.is_signature_finalized(&transaction)).await
-        {
+        let is_own = async |client: &Client| client.is_signature_finalized(&transaction).await;
+        if let Some(result) = attempts.confirm_signature(client, result, is_own).await {
             break result;
         }
     };
     let response = match result {
         Err(SubmitError::Undecided(id, cause)) => report_undecided(id, cause),
-        result => result?,
+        result => cross_check_status(client, result?).await,
     };
     if let (PaymentStatus::Finalized, Some(height)) = (response.status, response.height) {
         check_requested_state(client, signer.get_account(), operations, height).await?;

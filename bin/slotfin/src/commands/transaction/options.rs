@@ -9,6 +9,7 @@ use slotfin_types::{AccountKey, Reference};
 use super::{
     LaneName, LaneRun,
     drafting::{DraftOptions, DraftRequest},
+    known_chains::{ChainUse, KnownChains},
 };
 use crate::commands::{
     client_options::{NodeOptions, TimeoutOption},
@@ -135,6 +136,34 @@ impl TransactionCommand {
         }
     }
 
+    /// Fails unless the sender may sign on the chain of the nodes. With `--name`, `run` has read its lane.
+    /// `is_signing` records that use.
+    pub async fn check_chain(
+        &self,
+        client: &Client,
+        sender: AccountKey,
+        run: Option<&LaneRun<'_>>,
+        is_signing: bool,
+    ) -> anyhow::Result<()> {
+        // Each new devnet has the same wallets.
+        if !self.devnet_wallets.is_empty() {
+            return Ok(());
+        }
+        let (chain_id, position) = (client.get_chain_id().await?, run.map(LaneRun::get_position));
+        let current = ChainUse { chain_id, lane: position.map(|position| position.lane) };
+        let known_chains = KnownChains::load(&self.settlement.state_directory, sender);
+        if self.settlement.nodes.chain_id.is_none() {
+            known_chains.check_default_chain(chain_id)?;
+        }
+        if position.is_some_and(|position| position.count == 0) {
+            known_chains.check_unused_lane(current)?;
+        }
+        if is_signing {
+            known_chains.record_use(current);
+        }
+        Ok(())
+    }
+
     /// Sends the remaining operations of `run`, or writes them to `--draft`.
     pub async fn finish_run(
         &self,
@@ -142,6 +171,7 @@ impl TransactionCommand {
         signer: &TransactionSigner,
         run: LaneRun<'_>,
     ) -> anyhow::Result<ExitCode> {
+        self.check_chain(client, signer.get_account(), Some(&run), true).await?;
         match &self.mode {
             SendingMode::Draft(_, request) => {
                 ensure!(
