@@ -35,6 +35,10 @@ no archive has the next block, its disk grows, and `SlotfinArchiveDelaysPruning`
 lacks blocks: it would only block the restart that sets `archive_urls`, and every upgrade of a chain with a lost block. Replacing a disk does
 remove blocks, and needs `/health` on the other nodes, which fails for missing history.
 
+A narrower rule was designed and not built: refuse while a peer is fetching blocks that this node holds. `HistoryQuery` cannot tell a pruned block from a
+missing one, so an unpruned node among pruning ones could never stop. A new message would do it, but needs a new wire revision, because
+0.2.0 counts an unknown one as a fault of its sender.
+
 ## Tests
 
 `archive_coverage.rs` in `slotfin-storage`, and `pruning_waits_until_an_archive_serves_the_blocks` on a real process. The start on a full disk
