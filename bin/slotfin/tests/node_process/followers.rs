@@ -81,23 +81,67 @@ fn a_follower_needs_a_checkpoint_file_and_refuses_the_directory_of_a_member() {
 
 #[test]
 fn a_follower_is_not_ready_below_a_height_that_was_reported_before_its_start() {
+    const SLOT_MS: u64 = 2_000;
+    // The network's clocks are ahead of the system's, so that a follower's can be behind them.
+    const ADVANCE_MS: u64 = 600_000;
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.slot_duration_ms = SLOT_MS;
+    network.genesis.genesis_time_ms += ADVANCE_MS;
+    network.write_genesis();
+    network.write_file("checkpoint.json", "[]");
+    let read_finalized = |process: &NodeProcess, field| {
+        wait_for_value(|| process.send_request("/v1/status", None)["finalized"][field].as_u64())
+    };
+    let start_with_advance = |name: &str, upstream: &str, advance_ms: u64| {
+        let file = format!("{name}.toml");
+        let config = format!("upstreams = ['{upstream}']\nclock_advance_ms = {advance_ms}");
+        network.write_file(&file, config);
+        start_follower(&network, name, &["--config", &file])
+    };
+    let config = std::fs::read_to_string(network.get_path("0.toml")).unwrap();
+    network.write_file("0.toml", format!("clock_advance_ms = {ADVANCE_MS}\n{config}"));
+    let node = network.start_node(0);
+    wait_until(|| read_finalized(&node, "height") > 1);
+    let mut lagging = start_with_advance("lagging", &node.api_address, ADVANCE_MS);
+    lagging.wait_until_ready();
+    lagging.send_signal(Signal::TERM);
+    assert_eq!(lagging.wait_for_exit_code(), Some(0));
+    let lagging = start_with_advance("lagging", &allocate_address(), ADVANCE_MS);
+    let [height, slot] = ["height", "checkpoint_slot"].map(|field| read_finalized(&lagging, field));
+    wait_until(|| read_finalized(&node, "height") > height);
+
+    for name in ["exact-clock", "slow-clock"] {
+        // By the slow clock, the checkpoint of `lagging` is 2 slots after the start.
+        let slow_time_ms = network.genesis.genesis_time_ms + (slot - 2) * SLOT_MS;
+        let advance_ms = match name {
+            "exact-clock" => ADVANCE_MS,
+            _ => slow_time_ms - slotfin_node::Clock::default().read_ms(),
+        };
+        let follower = start_with_advance(name, &lagging.api_address, advance_ms);
+        wait_until(|| {
+            follower.read_log().contains("finalized")
+                && read_finalized(&follower, "height") == height
+        });
+        assert_eq!(follower.send_request("/v1/status", None)["sync_state"], "syncing", "{name}");
+    }
+}
+
+#[test]
+fn a_follower_probes_an_upstream_that_falls_silent_and_follows_it_again() {
     let mut network = TestNetwork::create_files(1);
     network.genesis.slot_duration_ms = 2_000;
     network.write_genesis();
     network.write_file("checkpoint.json", "[]");
-    let read_height = |process: &NodeProcess| {
-        wait_for_value(|| process.send_request("/v1/status", None)["finalized"]["height"].as_u64())
-    };
     let node = network.start_node(0);
-    let mut lagging = start_follower(&network, "lagging", &[&node.api_address]);
-    lagging.wait_until_ready();
-    lagging.send_signal(Signal::TERM);
-    assert_eq!(lagging.wait_for_exit_code(), Some(0));
-    let lagging = start_follower(&network, "lagging", &[&allocate_address()]);
-    let height = read_height(&lagging);
-    wait_until(|| read_height(&node) > height);
-
-    let follower = start_follower(&network, "wiped", &[&lagging.api_address]);
-    wait_until(|| follower.read_log().contains("finalized") && read_height(&follower) == height);
-    assert_eq!(follower.send_request("/v1/status", None)["sync_state"], "syncing");
+    let follower = start_follower(&network, "follower", &[&node.api_address]);
+    follower.wait_until_ready();
+    wait_until(|| follower.send_request("/health", None) == json!({"status": "ready"}));
+    node.send_signal(Signal::STOP);
+    let message = wait_for_value(|| {
+        let diagnosis = follower.send_request("/v1/status", None)["diagnosis"].take();
+        (diagnosis["code"] == "no_upstream").then(|| diagnosis["message"].to_string())
+    });
+    assert!(message.contains("no response to a probe"), "{message}");
+    node.send_signal(Signal::CONT);
+    wait_until(|| follower.send_request("/health", None) == json!({"status": "ready"}));
 }

@@ -11,7 +11,7 @@ use axum::{
 use bytes::Bytes;
 use slotfin_types::{
     Round,
-    api::{ErrorCode, ErrorResponse},
+    api::{ErrorCode, ErrorResponse, TIME_HEADER},
 };
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -103,7 +103,8 @@ async fn pace_response(state: &ApiState, queue: &PacedQueue, frame: Vec<u8>) -> 
     ),
     responses(
         (status = 200, description = "The proof with the header of its block.",
-            content_type = "application/octet-stream", body = SyncMessage),
+            content_type = "application/octet-stream", body = SyncMessage,
+            headers(("Slotfin-Time-Ms" = u64, description = "The node's clock, as `time_ms` of `/v1/status`."))),
         (status = 404, description = "`not_found`: `api.serve_sync` is false.", body = ErrorResponse),
         DataRouteErrors,
     )
@@ -121,17 +122,20 @@ pub(super) async fn get_finality(
         (state.backend.get_sync_source()?, state.is_stopping.subscribe());
     // Unlike a query parameter, a header is ignored by earlier releases.
     let prefers_candidate = headers.get("prefer").is_some_and(|value| value == "candidate");
+    let create_time_header = || [(TIME_HEADER, state.backend.get_time_ms())];
     tokio::select! {
         biased;
         _ = timeout(wait_duration, source.wait_for_finality(after_round)) => {}
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
-        frame = source.wait_for_candidate(), if prefers_candidate => return Ok(build_response(frame)),
+        frame = source.wait_for_candidate(), if prefers_candidate => {
+            return Ok((create_time_header(), build_response(frame)).into_response());
+        }
     }
     let queues = &state.sync_queues;
     let _permits = queues.proofs.acquire_permits(client).await?;
     let frame = source.encode_report();
     state.limits.check_request_rate(client, frame.len())?;
-    Ok(pace_response(&state, &queues.recent, frame).await)
+    Ok((create_time_header(), pace_response(&state, &queues.recent, frame).await).into_response())
 }
 
 /// Headers, a part of a block or of a state, a handover or the pending change, for a follower.

@@ -24,6 +24,8 @@ async fn a_poll_ends_with_a_later_round_or_its_timeout_also_on_a_node_that_is_no
         }
     });
     assert_eq!(report, "8");
+    let time_ms = server.get_json("/v1/status").await["time_ms"].to_string();
+    assert_eq!(server.get("/v1/finality").await.headers()["Slotfin-Time-Ms"], time_ms);
     assert_eq!(server.post("/v1/sync", "old").await.bytes().await.unwrap().len(), 3_000);
 }
 

@@ -113,7 +113,8 @@ impl Follower {
             }
             Effect::Stop(error) => return Err(error),
             // A follower has no replica, no pool and no transport.
-            _ => {}
+            Effect::Replica(_) | Effect::Pool(_) | Effect::SetPeers(_) => {}
+            Effect::Chain(input) => self.pass_input(input),
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 mod config;
 mod driver;
 mod polling;
+mod readiness;
 mod status;
 mod upstream;
 

@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{driver::Follower, status::to_node_index};
+use super::{driver::Follower, status::to_node_index, upstream::Answer};
 
 /// The least time from one poll of an upstream to the next.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,10 +49,12 @@ impl Follower {
             let wait = if state.is_working { WAIT_SLOTS * slot_duration } else { Duration::ZERO };
             let accepts_candidate =
                 state.accepts_candidate(self.status.get_verified_root(), Instant::now());
+            let uptime_ms = self.start_time.elapsed().as_millis() as u64;
             let answer =
                 self.upstreams[index].fetch_report(state.round, wait, accepts_candidate).await;
             if accepts_candidate
-                && let Some(header) = answer.as_deref().ok().and_then(decode_candidate)
+                && let Some(header) =
+                    answer.as_ref().ok().and_then(|answer| decode_candidate(&answer.frame))
             {
                 let end_time = Instant::now() + CANDIDATE_PENALTY_SLOTS * slot_duration;
                 state.candidate = Some((header.compute_root(), end_time));
@@ -62,10 +64,15 @@ impl Follower {
             }
             let (result, is_faulty) = match answer {
                 Err(cause) => (Err(cause), false),
-                Ok(frame) => match self.handle_report(index, &frame, &mut state).await {
-                    Ok(slot) => (Ok(slot), false),
-                    Err(error) => (Err(error.to_string()), true),
-                },
+                Ok(Answer { frame, time_ms }) => {
+                    // The upstream read its clock after `uptime_ms`, however late the answer is.
+                    let start_slot = time_ms
+                        .map(|time_ms| self.spec.clock.get_slot(time_ms.saturating_sub(uptime_ms)));
+                    match self.handle_report(index, &frame, start_slot, &mut state).await {
+                        Ok(slot) => (Ok(slot), false),
+                        Err(error) => (Err(error.to_string()), true),
+                    }
+                }
             };
             state.is_working = result.is_ok();
             self.status.record_poll(index, result, |nodes| {
@@ -79,15 +86,18 @@ impl Follower {
         }
     }
 
-    /// Returns the slot of the checkpoint that the upstream claims.
+    /// Returns the slot of the checkpoint that the upstream claims. By its clock, the follower started
+    /// in `start_slot` or earlier.
     async fn handle_report(
         self: &Arc<Self>,
         index: usize,
         frame: &[u8],
+        start_slot: Option<Slot>,
         state: &mut PollState,
     ) -> Result<Slot, ReportError> {
         let report = FinalityReport::decode(frame, self.spec.chain_id)?;
         let (checkpoint, announcement) = (report.get_checkpoint(), report.create_announcement());
+        self.status.record_report(index, checkpoint.round, start_slot);
         // Upstreams report a checkpoint at the same time, and one verification serves all. One that
         // has forged a proof never again makes the others wait.
         let _turn = match state.has_forged {

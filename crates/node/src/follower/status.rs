@@ -5,11 +5,10 @@ use std::ops::RangeInclusive;
 use parking_lot::Mutex;
 use slotfin_api::UpstreamReport;
 use slotfin_replica::{ReplicaStatus, SigningBlocker, SyncState};
-use slotfin_types::{Bitfield, BlockHeader, Checkpoint, Epoch, Hash, NodeIndex, Slot};
+use slotfin_types::{Bitfield, BlockHeader, Checkpoint, Epoch, Hash, NodeIndex, Round, Slot};
 use tokio::sync::watch;
 
-/// A follower becomes ready with a checkpoint that is at most this far behind its clock.
-const MAX_READY_LAG_SLOTS: u64 = 2;
+use super::readiness::{MAX_READY_LAG_SLOTS, Readiness};
 
 /// The chain's name for the upstream at `index`. No member can have it, so an upstream has no stake.
 pub(super) fn to_node_index(index: usize) -> NodeIndex {
@@ -20,11 +19,12 @@ pub(super) fn to_node_index(index: usize) -> NodeIndex {
 pub(crate) struct FollowerStatus {
     status: watch::Sender<ReplicaStatus>,
     upstreams: Mutex<Vec<UpstreamReport>>,
+    readiness: Mutex<Readiness>,
 }
 
 impl FollowerStatus {
     /// `stored` has the finalized checkpoint on disk.
-    pub(super) fn new(stored: ReplicaStatus, urls: impl Iterator<Item = String>) -> Self {
+    pub(super) fn new(stored: ReplicaStatus, urls: impl ExactSizeIterator<Item = String>) -> Self {
         let error = Some("it has not answered yet".to_owned());
         let create_report =
             |url| UpstreamReport { url, claimed_slot: Slot(0), error: error.clone() };
@@ -37,6 +37,7 @@ impl FollowerStatus {
                 justified: stored.finalized,
                 ..stored
             }),
+            readiness: Mutex::new(Readiness::new(urls.len())),
             upstreams: Mutex::new(urls.map(create_report).collect()),
         }
     }
@@ -70,6 +71,11 @@ impl FollowerStatus {
         self.status.send_modify(|status| raise_head(status, checkpoint, header));
     }
 
+    /// See [`Readiness::record_report`].
+    pub(super) fn record_report(&self, index: usize, round: Round, start_slot: Option<Slot>) {
+        self.readiness.lock().record_report(index, round, start_slot);
+    }
+
     /// Returns whether the follower has become ready. `process_slots` are the slots from the start
     /// of the process until now, and `epoch` is the latest one.
     pub(super) fn record_finalization(
@@ -79,20 +85,17 @@ impl FollowerStatus {
         checkpoint: Checkpoint,
         header: BlockHeader,
     ) -> bool {
-        let ((start_slot, current_slot), mut has_become_ready) =
-            (process_slots.into_inner(), false);
-        // As in L5, nothing that was finalized before the start is above such a checkpoint. An old
-        // set can finalize its terminal block again at any later time.
-        let is_after_start =
-            checkpoint.round.to_slot() > start_slot && checkpoint.round.to_epoch() == epoch;
+        let (readiness, mut has_become_ready) = (self.readiness.lock(), false);
         self.status.send_modify(|status| {
             raise_head(status, checkpoint, header);
             (status.finalized, status.finalized_header) = (checkpoint, header);
-            // A slow clock is current for some block of a long sync, but not for its target.
             has_become_ready = status.sync_state != SyncState::Ready
-                && is_after_start
-                && current_slot <= checkpoint.round.to_slot() + MAX_READY_LAG_SLOTS
-                && status.justified.round.to_slot() <= current_slot + MAX_READY_LAG_SLOTS;
+                && readiness.is_ready(
+                    process_slots,
+                    epoch,
+                    checkpoint.round,
+                    status.justified.round,
+                );
             if has_become_ready {
                 status.sync_state = SyncState::Ready;
             }
@@ -131,50 +134,5 @@ impl FollowerStatus {
 fn raise_head(status: &mut ReplicaStatus, checkpoint: Checkpoint, header: BlockHeader) {
     if checkpoint.round > status.justified.round {
         (status.justified, status.head) = (checkpoint, header);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use slotfin_storage::{DataDirectory, MemoryDisk};
-    use slotfin_types::{ChainSpec, Genesis};
-
-    use super::*;
-    use crate::replica_driver::read_stored_status;
-
-    #[test]
-    fn readiness_needs_a_recent_checkpoint_from_after_the_start_and_no_proof_far_ahead_of_the_clock()
-     {
-        let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
-        let directory = DataDirectory::open(Arc::new(MemoryDisk::default()), &spec).unwrap();
-        let create_checkpoint =
-            |slot| Checkpoint { round: Epoch(0).get_vote_round(Slot(slot)), ..Default::default() };
-        for (start_slot, epoch, finalized_slot, verified_slot, expected) in [
-            (0, 0, 97, 100, false),
-            (0, 0, 98, 100, true),
-            (0, 0, 102, 102, true),
-            (0, 0, 103, 103, false),
-            (0, 0, 100, 103, false),
-            (100, 0, 99, 99, false),
-            (99, 0, 99, 99, false),
-            (99, 0, 100, 100, true),
-            (99, 1, 100, 100, false),
-        ] {
-            let status =
-                FollowerStatus::new(read_stored_status(&directory).unwrap(), [].into_iter());
-            let header = BlockHeader::default();
-            status.record_verification(create_checkpoint(verified_slot), header);
-            let (slots, checkpoint) =
-                (Slot(start_slot)..=Slot(100), create_checkpoint(finalized_slot));
-            status.record_finalization(slots, Epoch(epoch), checkpoint, header);
-            let sync_state = status.subscribe_status().borrow().sync_state;
-            assert_eq!(
-                sync_state == SyncState::Ready,
-                expected,
-                "{start_slot}, {epoch}, {finalized_slot}, {verified_slot}"
-            );
-        }
     }
 }

@@ -21,5 +21,5 @@ pub use payment::{
 };
 pub use status::{
     Diagnosis, FinalizedStatus, HeadStatus, HeightRange, JustifiedStatus, READY_SYNC_STATE,
-    Retirement, StatusResponse, SyncProgress, UplinkStatus, VersionStatus,
+    Retirement, StatusResponse, SyncProgress, TIME_HEADER, UplinkStatus, VersionStatus,
 };
