@@ -32,6 +32,31 @@ fn pay_and_save_receipt(network: &FixtureNetwork, file: &str) {
     network.expect_success(&format!("receipt fetch {} --out {file} @east", id.as_str().unwrap()));
 }
 
+/// `change.json` gives node 0 the key of `north.operator.public.json`.
+fn check_that_approve_requires_proven_keys(network: &FixtureNetwork) {
+    let approve = format!("change approve edited.json {GENESIS} --key north.key.json");
+    let original = network.read_json("change.json");
+    let other_key = &network.expect_success("keygen operator other")["operator_key"];
+    for edits_proof in [false, true] {
+        let mut edited = original.clone();
+        edited["change"]["nodes"][0]["operator_key"] = other_key.clone();
+        if edits_proof {
+            edited["operator_proofs"][0]["operator_key"] = other_key.clone();
+        }
+        network.write_file("edited.json", &edited);
+        network.expect_output(&approve, 1, "has no proof that anybody holds it");
+        assert_eq!(network.read_json("edited.json"), edited);
+    }
+
+    // Release 0.2.0 writes no proofs.
+    let mut released = original.clone();
+    released.as_object_mut().unwrap().remove("operator_proofs");
+    network.write_file("edited.json", &released);
+    network.expect_output(&approve, 1, "approve --operator-proof");
+    network.expect_success(&format!("{approve} --operator-proof north.operator.public.json"));
+    assert_eq!(network.read_json("edited.json")["operator_proofs"], original["operator_proofs"]);
+}
+
 /// Adds `east`, rotates the keys of `south`, and gives `north` an offline operator key.
 fn submit_approved_change(network: &FixtureNetwork) {
     for (file, name) in [("east", "east"), ("south-2", "south")] {
@@ -62,6 +87,8 @@ fn submit_approved_change(network: &FixtureNetwork) {
     );
     network.expect_output(&propose, 0, "node 2 (east) will have a third of stake");
     network.expect_output(&propose, 1, "change.json exists");
+
+    check_that_approve_requires_proven_keys(network);
 
     let approve = format!("change approve change.json {GENESIS} @north --key");
     network.expect_output(&format!("{approve} east.key.json"), 1, "no operator key in epoch 0");

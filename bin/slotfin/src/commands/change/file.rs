@@ -6,16 +6,17 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
 use slotfin_aggregation::check_viability;
 use slotfin_client::Client;
 use slotfin_crypto::EpochKeys;
 use slotfin_types::{
-    ChainSpec, ChangeError, ChangeVerifier as _, NodeIndex, NodeSignature, Parallelism,
-    SignedChange, ValidatorSet,
+    AccountRole, ChainSpec, ChangeError, ChangeVerifier as _, NodeIndex, NodeSignature, NodeUpdate,
+    Parallelism, SignedChange, ValidatorSet,
 };
 
+use super::operator_file::PublicOperator;
 use crate::commands::{
     client_options::NodeOptions,
     output_file::write_output_file,
@@ -45,12 +46,16 @@ pub struct ChangeFile {
     /// Unsigned. Only `submit` reads it, and does not send it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub missing_sessions: MissingSessions,
+    /// The public files of the new operator keys. `approve` checks them, and nodes do not get them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operator_proofs: Vec<PublicOperator>,
 }
 
 /// A change to a viable set, with valid signatures and proofs of possession. It may lack a quorum.
 pub struct VerifiedChange {
     pub signed: SignedChange,
     pub missing_sessions: MissingSessions,
+    pub operator_proofs: Vec<PublicOperator>,
     /// The epoch that the change ends.
     pub spec: Arc<ChainSpec>,
     pub next_set: ValidatorSet,
@@ -70,14 +75,44 @@ impl VerifiedChange {
             }
         }
         keys.verify_change_signatures(&signed, &spec.set, &next_set, Parallelism::AllCores)?;
-        Ok(Self { signed, missing_sessions: MissingSessions::new(), spec, next_set })
+        let (missing_sessions, operator_proofs) = Default::default();
+        Ok(Self { signed, missing_sessions, operator_proofs, spec, next_set })
+    }
+
+    /// Checks the new keys that nodes take on trust. An operator key that is its node's identity needs no
+    /// proof: the nodes that do not accept with their identity hold less than a third of stake.
+    pub fn check_new_keys(&self) -> anyhow::Result<()> {
+        for NodeUpdate { node, identity, operator_key: key, .. } in &self.signed.change.nodes {
+            let is_proof = |proof: &PublicOperator| proof.operator_key == *key && proof.is_proven();
+            ensure!(
+                self.spec.set.get_member(*node).is_some_and(|member| member.operator_key == *key)
+                    || key.0 == identity.0
+                    || self.operator_proofs.iter().any(is_proof),
+                "the change gives node {node} the operator key {key}, but has no proof that anybody \
+                 holds it. If release 0.2.0 wrote the file, pass that key's NAME.operator.public.json \
+                 to `approve --operator-proof`; otherwise the file was edited, so propose it again"
+            );
+        }
+        for role in [AccountRole::Issuer, AccountRole::Compliance] {
+            let [current, next] =
+                [&self.spec.set, &self.next_set].map(|set| role.get_account(&set.parameters));
+            if let Some(account) = next.filter(|_| next != current) {
+                slotfin_crypto::check_account(&account).with_context(|| {
+                    format!(
+                        "the new {} is no valid account; propose the change again",
+                        role.get_name()
+                    )
+                })?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl FileOptions {
     /// Asks `client` only if the trusted files do not reach the change's epoch.
     pub async fn load_change(&self, client: &Client) -> anyhow::Result<VerifiedChange> {
-        let ChangeFile { signed, missing_sessions } = read_change(&self.file)?;
+        let ChangeFile { signed, missing_sessions, operator_proofs } = read_change(&self.file)?;
         let keys = self.trust.load_keys()?;
         let epoch = signed.change.epoch;
         if keys.get_sets().get_latest().epoch < epoch {
@@ -86,7 +121,7 @@ impl FileOptions {
             })?;
         }
         VerifiedChange::new(signed, &keys)
-            .map(|verified| VerifiedChange { missing_sessions, ..verified })
+            .map(|verified| VerifiedChange { missing_sessions, operator_proofs, ..verified })
             .with_context(|| format!("{} is invalid", self.file.display()))
     }
 }
@@ -116,10 +151,13 @@ pub fn read_change(path: &Path) -> anyhow::Result<ChangeFile> {
 
 /// Replaces the file atomically, so that a failure loses no signature.
 pub fn write_change(path: &Path, verified: &VerifiedChange) -> anyhow::Result<()> {
-    let (signed, missing_sessions) = (&verified.signed, verified.missing_sessions.clone());
-    let text =
-        serde_json::to_string_pretty(&ChangeFile { signed: signed.clone(), missing_sessions })?
-            + "\n";
+    let VerifiedChange { signed, missing_sessions, operator_proofs, .. } = verified;
+    let file = ChangeFile {
+        signed: signed.clone(),
+        missing_sessions: missing_sessions.clone(),
+        operator_proofs: operator_proofs.clone(),
+    };
+    let text = serde_json::to_string_pretty(&file)? + "\n";
     write_output_file(path, &text, "this change with a subset of its signatures", |old_text| {
         serde_json::from_str(old_text).is_ok_and(|ChangeFile { signed: old, .. }| {
             old.change == signed.change

@@ -29,7 +29,7 @@ enum Action {
     /// Sign a change file with an operator key; two thirds of the current stake must
     ///
     /// It asks no node if --genesis or --checkpoint gives the current validator set.
-    Approve(sign::Args),
+    Approve(sign::ApproveArgs),
     /// Confirm that your node is ready for the next epoch; over two thirds of its stake must
     ///
     /// --node is your own node, and --key is the key file that it uses in the next epoch.

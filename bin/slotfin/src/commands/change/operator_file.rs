@@ -15,10 +15,10 @@ use crate::commands::output_file::write_output_file;
 const MAX_FILE_BYTES: u64 = 64 << 10;
 
 /// An operator key with its proof of possession.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicOperator {
-    operator_key: OperatorKey,
+    pub(super) operator_key: OperatorKey,
     proof_of_possession: ChangeSignature,
 }
 
@@ -35,19 +35,28 @@ impl PublicOperator {
         Self { operator_key, proof_of_possession: ChangeSignature(signature) }
     }
 
-    /// Reads the file at `path`, and returns its key if the proof is valid.
-    pub fn read_proven_key(path: &Path) -> anyhow::Result<OperatorKey> {
+    /// Whether the proof is valid.
+    pub(super) fn is_proven(&self) -> bool {
+        let Self { operator_key: key, proof_of_possession: proof } = self;
+        // Anybody can sign for a point of small order.
+        slotfin_crypto::check_account(&slotfin_types::AccountKey(key.0)).is_ok()
+            && verify_identity_signature(
+                &NodeIdentity(key.0),
+                &compute_possession_digest(key),
+                &proof.0,
+            )
+    }
+
+    /// Reads the file at `path`. Fails unless its proof is valid.
+    pub fn read_proven_file(path: &Path) -> anyhow::Result<Self> {
         let parse_file = || {
-            let Self { operator_key: key, proof_of_possession: proof } =
-                serde_json::from_str(&read_text_file(path, MAX_FILE_BYTES)?)?;
-            let digest = compute_possession_digest(&key);
-            // Anybody can sign for a point of small order.
+            let operator: Self = serde_json::from_str(&read_text_file(path, MAX_FILE_BYTES)?)?;
+            let key = operator.operator_key;
             ensure!(
-                slotfin_crypto::check_account(&slotfin_types::AccountKey(key.0)).is_ok()
-                    && verify_identity_signature(&NodeIdentity(key.0), &digest, &proof.0),
+                operator.is_proven(),
                 "proof_of_possession is not a signature of operator_key {key}"
             );
-            Ok(key)
+            Ok(operator)
         };
         parse_file().with_context(|| {
             format!(

@@ -121,7 +121,12 @@ fn find_entry<'a>(entries: &'a mut Entries, label: &str) -> anyhow::Result<&'a m
 }
 
 impl Args {
-    fn apply_flags(&self, entries: &mut Entries, next_index: u32) -> anyhow::Result<()> {
+    fn apply_flags(
+        &self,
+        entries: &mut Entries,
+        next_index: u32,
+        operator_proofs: &[PublicOperator],
+    ) -> anyhow::Result<()> {
         for label in &self.removals {
             let node = find_entry(entries, label)?.node;
             entries.remove(&node);
@@ -159,8 +164,8 @@ impl Args {
                 validator.stake = stake;
             }
         }
-        for (label, path) in &self.operator_keys {
-            find_entry(entries, label)?.operator_key = PublicOperator::read_proven_key(path)?;
+        for ((label, _), proof) in self.operator_keys.iter().zip(operator_proofs) {
+            find_entry(entries, label)?.operator_key = proof.operator_key;
         }
         Ok(())
     }
@@ -190,10 +195,15 @@ impl Args {
         expiry_slot.max(pending_slot + 1)
     }
 
-    fn build_change(&self, spec: &ChainSpec, expiry_slot: Slot) -> anyhow::Result<Change> {
+    fn build_change(
+        &self,
+        spec: &ChainSpec,
+        expiry_slot: Slot,
+        operator_proofs: &[PublicOperator],
+    ) -> anyhow::Result<Change> {
         let current = list_entries(spec);
         let mut next = current.clone();
-        self.apply_flags(&mut next, spec.set.nodes.len() as u32)?;
+        self.apply_flags(&mut next, spec.set.nodes.len() as u32, operator_proofs)?;
         let mut parameters: Vec<_> = (self.parameters.iter())
             .map(|(name, value)| ParameterUpdate { name: Name(name.to_lowercase()), value: *value })
             .collect();
@@ -240,9 +250,13 @@ pub fn propose_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
         follow_handovers(&keys, &client).await?;
         let (spec, pending) =
             (keys.get_sets().get_latest(), client.get_validators().await?.pending_change);
-        let change =
-            args.build_change(&spec, args.select_expiry_slot(&spec, status.current_slot, pending))?;
+        let expiry_slot = args.select_expiry_slot(&spec, status.current_slot, pending);
+        let operator_proofs = (args.operator_keys.iter())
+            .map(|(_, path)| PublicOperator::read_proven_file(path))
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let change = args.build_change(&spec, expiry_slot, &operator_proofs)?;
         let verified = VerifiedChange::new(SignedChange { change, ..Default::default() }, &keys)?;
+        let verified = VerifiedChange { operator_proofs, ..verified };
         write_change(path, &verified)?;
         eprintln!("wrote {}", path.display());
         print_change(&verified, output)

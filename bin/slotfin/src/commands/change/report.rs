@@ -105,6 +105,9 @@ pub fn print_change(verified: &VerifiedChange, output: Output) -> anyhow::Result
             format_label(member)
         );
     }
+    if let Err(error) = verified.check_new_keys() {
+        eprintln!("warning: {error:#}");
+    }
     let is_approved = signed.check_approving_stake(&spec.set).is_ok();
     let is_accepted = signed.check_accepting_stake(next_set).is_ok();
     let next_step = match (is_approved, is_accepted) {

@@ -17,6 +17,7 @@ use slotfin_types::{
 
 use super::{
     file::{FileOptions, VerifiedChange, insert_signature, write_change},
+    operator_file::PublicOperator,
     report::print_change,
 };
 use crate::commands::{key_options::KeyCommandOption, output::Output};
@@ -46,6 +47,16 @@ impl Args {
     }
 }
 
+/// The options of `approve`.
+#[derive(clap::Args)]
+pub struct ApproveArgs {
+    #[command(flatten)]
+    signing: Args,
+    /// Add the public file of a new operator key to a change file of release 0.2.0, which lacks it
+    #[arg(long = "operator-proof", value_name = "FILE")]
+    operator_proofs: Vec<PathBuf>,
+}
+
 /// The options of `accept`.
 #[derive(clap::Args)]
 pub struct AcceptArgs {
@@ -61,10 +72,19 @@ fn sign_digest(secrets: &NodeSecrets, node: NodeIndex, digest: Hash) -> NodeSign
     NodeSignature { node, signature: ChangeSignature(key.sign_root(&digest)) }
 }
 
-pub fn approve_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
-    let (secrets, options) = (args.read_secrets()?, &args.options);
+pub fn approve_change(args: &ApproveArgs, output: Output) -> anyhow::Result<ExitCode> {
+    let (secrets, options) = (args.signing.read_secrets()?, &args.signing.options);
     options.nodes.run_with_client(async |client| {
         let mut verified = options.load_change(&client).await?;
+        for path in &args.operator_proofs {
+            let proof = PublicOperator::read_proven_file(path)?;
+            if !verified.operator_proofs.contains(&proof) {
+                verified.operator_proofs.push(proof);
+            }
+        }
+        verified
+            .check_new_keys()
+            .with_context(|| format!("cannot approve {}", options.file.display()))?;
         let (public_key, epoch) = (secrets.get_identity(), verified.spec.epoch);
         let (node, _) = (verified.spec.set.iter_members())
             .find(|(_, member)| member.operator_key.0 == public_key.0)

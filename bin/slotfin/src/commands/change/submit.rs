@@ -35,10 +35,10 @@ pub struct Args {
 }
 
 fn merge_files(paths: &[PathBuf]) -> anyhow::Result<ChangeFile> {
-    let ChangeFile { signed: mut merged, missing_sessions: mut merged_sessions } =
+    let ChangeFile { signed: mut merged, missing_sessions: mut merged_sessions, operator_proofs } =
         read_change(&paths[0])?;
     for path in &paths[1..] {
-        let ChangeFile { signed, mut missing_sessions } = read_change(path)?;
+        let ChangeFile { signed, mut missing_sessions, .. } = read_change(path)?;
         let SignedChange { change, approvals, acceptances } = signed;
         let [first, other] = [paths[0].display(), path.display()];
         ensure!(change == merged.change, "{first} and {other} hold different changes");
@@ -54,13 +54,13 @@ fn merge_files(paths: &[PathBuf]) -> anyhow::Result<ChangeFile> {
             insert_signature(&mut merged.acceptances, entry);
         }
     }
-    Ok(ChangeFile { signed: merged, missing_sessions: merged_sessions })
+    Ok(ChangeFile { signed: merged, missing_sessions: merged_sessions, operator_proofs })
 }
 
 /// Fails if the acceptances would start the next epoch, but their nodes could not finalize by themselves.
 /// Two nodes count as connected unless each lacked the session when it accepted.
 async fn check_accepting_nodes(client: &Client, file: &ChangeFile) -> anyhow::Result<()> {
-    let ChangeFile { signed, missing_sessions } = file;
+    let ChangeFile { signed, missing_sessions, .. } = file;
     let lacks_session = |node: NodeIndex, peer| {
         missing_sessions.get(&node).is_some_and(|nodes| nodes.contains(&peer))
     };
