@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::Context as _;
-use slotfin_network::find_private_network;
+use slotfin_network::{find_private_network, parse_literal_host};
 
 use crate::{
     StakedNode,
@@ -22,8 +22,7 @@ fn choose_listen_ip(host: &str) -> IpAddr {
 
 /// The entry of `private_networks` for a node that is itself in such a network.
 fn format_private_network(host: &str) -> String {
-    let host = if host.eq_ignore_ascii_case("localhost") { "127.0.0.1" } else { host };
-    let network = host.trim_matches(['[', ']']).parse().ok().and_then(find_private_network);
+    let network = parse_literal_host(host).and_then(find_private_network);
     network.map(|network| format!(r#""{network}""#)).unwrap_or_default()
 }
 

@@ -1,9 +1,15 @@
 //! Opens connections to a peer, with attempts frequent enough to notice a heal within a second.
 //! All of its addresses are tried concurrently, so a dead one delays no other.
 
-use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use ipnet::IpNet;
 use tokio::{
     net::TcpStream,
     sync::Semaphore,
@@ -13,7 +19,8 @@ use tokio::{
 use crate::{
     address_cache::AddressCache,
     addresses::{
-        MAX_ADVERTISED_ADDRESSES, UnprovenSchedule, compute_dial_interval, is_address_allowed,
+        MAX_ADVERTISED_ADDRESSES, UnprovenSchedule, compute_dial_interval, find_private_network,
+        is_address_allowed, parse_literal_host,
     },
     class::CONNECTIONS_PER_PEER,
     connection::Connection,
@@ -151,6 +158,31 @@ impl AttemptContext {
         (targets.collect(), allows_unproven)
     }
 
+    /// Whether an advertised address that resolves to `host` may be dialed. `slotfin genesis` cannot know
+    /// the range of a host name. So without `private_networks`, a range is allowed once a name in
+    /// `network.peers` has led to a host in it that proved that peer's identity.
+    fn is_host_allowed(&self, host: IpAddr) -> bool {
+        let table = self.state.get_table();
+        let private_networks = &table.address_settings.private_networks;
+        if is_address_allowed(host, private_networks) {
+            return true;
+        }
+        let needs_resolver = |address: &String| {
+            address.rsplit_once(':').is_some_and(|(host, _)| parse_literal_host(host).is_none())
+        };
+        let is_named_in = |network: IpNet, peer: &Peer| {
+            let (name, known) = (peer.address.lock().clone(), self.state.get_addresses(peer));
+            name.filter(needs_resolver).is_some_and(|name| {
+                peer.address_cache.leads_to(&name, |address| {
+                    network.contains(&address.ip().to_canonical()) && known.is_proven(address)
+                })
+            })
+        };
+        private_networks.is_empty()
+            && find_private_network(host)
+                .is_some_and(|network| table.peers.values().any(|peer| is_named_in(network, peer)))
+    }
+
     async fn resolve_target(
         &self,
         target: &Target,
@@ -166,8 +198,7 @@ impl AttemptContext {
         let known = self.state.get_addresses(&self.peer);
         addresses.retain(|address| Some(*address) != known.working_address);
         if matches!(target, Target::Advertised(..)) && !addresses.is_empty() {
-            let private_networks = &self.state.get_table().address_settings.private_networks;
-            addresses.retain(|address| is_address_allowed(address.ip(), private_networks));
+            addresses.retain(|address| self.is_host_allowed(address.ip()));
             if addresses.is_empty() {
                 return Err(ConnectionError::PrivateAddress);
             }

@@ -71,7 +71,8 @@ impl MissingNodes {
             (true, _) => "the operators must",
             (false, true) => "start the absent nodes, which may know more; then the operators must",
             (false, false) => {
-                "start or reconnect the absent nodes; only if they are lost for good,"
+                "start or reconnect the absent nodes, and if they run, check this node's network.peers \
+                 and network.private_networks; only if they are lost for good,"
             }
         };
         format!(

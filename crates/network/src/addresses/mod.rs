@@ -16,7 +16,7 @@ pub(crate) use exchange::{
     AddressExchange, AddressState, MAX_MESSAGE_BYTES, OpenExchange, ReturnedRecord,
     request_missing_records,
 };
-pub use policy::{AddressSettings, find_private_network};
+pub use policy::{AddressSettings, find_private_network, parse_literal_host};
 pub(crate) use policy::{UnprovenSchedule, compute_dial_interval, is_address_allowed};
 pub(crate) use record::MAX_ADVERTISED_ADDRESSES;
 pub use record::check_advertised_addresses;

@@ -36,6 +36,12 @@ pub fn find_private_network(host: IpAddr) -> Option<IpNet> {
     PRIVATE_NETWORKS.iter().copied().find(|network| network.contains(&host.to_canonical()))
 }
 
+/// The IP address of `host`, if that needs no resolver.
+pub fn parse_literal_host(host: &str) -> Option<IpAddr> {
+    let host = if host.eq_ignore_ascii_case("localhost") { "127.0.0.1" } else { host };
+    host.trim_matches(['[', ']']).parse().ok()
+}
+
 /// Whether an advertised address that resolves to `host` may be dialed.
 pub(crate) fn is_address_allowed(host: IpAddr, private_networks: &[IpNet]) -> bool {
     find_private_network(host).is_none()

@@ -141,6 +141,18 @@ fn a_name_that_resolves_to_loopback_is_dialed_only_with_an_allowance() {
     wait_until(|| listener.accept().is_ok());
 }
 
+/// Only the resolver understands the short form `127.1`, so it stands for a name.
+#[test]
+fn the_private_range_of_a_named_peer_needs_no_allowance() {
+    let edit_setup = |setup: &mut NetworkSetup| {
+        setup.address_settings.private_networks.clear();
+        for (_, address) in &mut setup.peers {
+            *address = address.replace("localhost", "127.1");
+        }
+    };
+    wait_for_mesh(&start_nodes(3, edit_setup));
+}
+
 #[test]
 fn a_record_from_the_future_does_not_block_a_later_one() {
     let nodes = start_nodes(3, |setup| setup.address_settings.advertised.clear());
