@@ -88,15 +88,15 @@ pub enum ChainError {
     /// The opening balances are unavailable.
     #[error("cannot load the genesis state: {0}")]
     GenesisState(String),
-    /// Two finality proofs conflict.
+    /// A finality proof conflicts with another one, or with a later lock.
     #[error(
-        "finalized block {root} does not descend from this node's finalized block {local_root} at \
-         height {local_height}: at least a third of stake lied or lost its disk"
+        "finalized block {root} does not descend from this node's finalized or locked block \
+         {local_root} at height {local_height}: at least a third of stake lied or lost its disk"
     )]
     ConflictingFinality {
         /// The block under the new proof.
         root: Hash,
-        /// The block that this node finalized.
+        /// The block that this node finalized or locked.
         local_root: Hash,
         /// The height of `local_root`.
         local_height: Height,
