@@ -27,8 +27,7 @@ holders. In the third row above, the other nodes reach the joining ones and prom
 
 **Cost.** A handover follows the nodes' return by one more block under load. Submissions still get 504 for one or two slots after the joining nodes fail.
 
-**Limits.** A promise is not saved, and a block that is passed over still gets votes if no other arrives. A payment is then left to its holders, which do not report `may_stop` before they have handed it over.
-It can expire only if they are also stopped early, as can any payment that was acknowledged just before its entry node learned of the change.
+**Limits.** A restart lost the promises, and a block that was passed over still got votes. [Both are fixed](bug-deferred-terminal-block-gets-votes.md).
 
 **Tests.** `payments_are_acknowledged_while_an_accepted_change_waits_for_its_nodes` in the simulator, `a_deferred_change_allows_acknowledgements_once_a_quorum_has_outlived_earlier_terminal_blocks`, `a_payment_that_is_acknowledged_during_a_deferral_precedes_the_terminal_block`.
 `a_payment_that_is_acknowledged_during_a_deferred_change_survives_the_removed_nodes` fails with the first attempt.

@@ -13,7 +13,7 @@ and `accept` refused it because it was not pending. Nobody could rotate a leaked
 | **Rank by expiry and id; acceptances rank only the copies of one change** | Chosen |
 
 **Fix.** An approved change with a later expiry ends any pending one. The replaced change cannot return, because it expires first. Proposers drop it, and voters
-pass over a block that holds it. `propose` extends its default expiry beyond that of the pending change, so the documented steps always work.
+[defer](bug-deferred-terminal-block-gets-votes.md) a block that holds it. `propose` extends its default expiry beyond that of the pending change, so the documented steps always work.
 
 **Cost.** An accepted change no longer replaces an approved one with a later expiry. A replaced change still takes effect if its block was already
 voted for. Acknowledgements and stop checks of that slot then did not consider its set, as before with two accepted changes.
@@ -21,4 +21,4 @@ voted for. Acknowledgements and stop checks of that slot then did not consider i
 **Beside 0.2.0.** The wire is unchanged. An older node keeps the accepted change, and neither side fetches the other's, since each ranks it lower. It takes the
 replacement once that is accepted, but cannot accept it. So replacing an accepted change needs upgraded nodes with over two thirds of the new stake.
 
-**Tests.** `an_approved_change_with_a_later_expiry_ends_a_deferred_one`, `the_block_of_a_replaced_change_is_imported_and_passed_over`, and on processes `the_documented_steps_replace_a_deferred_change`.
+**Tests.** `an_approved_change_with_a_later_expiry_ends_a_deferred_one`, `the_block_of_a_replaced_change_is_imported_and_deferred`, and on processes `the_documented_steps_replace_a_deferred_change`.

@@ -82,9 +82,11 @@ impl Chain {
     /// Announces and keeps a block that was just executed.
     pub(super) fn insert_block(&mut self, executed: ExecutedBlock) {
         if self.is_state_at_tip() {
-            if self.importer.has_unfair_contents(&self.context, &executed)
-                || self.holds_replaced_change(&executed.block)
-            {
+            let is_deferred = self.holds_deferred_change(&executed.block);
+            if is_deferred {
+                self.context.emit_event(ChainEvent::BlockIsDeferred(executed.root));
+            }
+            if is_deferred || self.importer.has_unfair_contents(&self.context, &executed) {
                 self.context.emit_event(ChainEvent::BlockOmitsPayments(executed.root));
             }
             self.context.emit_event(ChainEvent::BlockImported(executed.block.header));

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use slotfin_chain::{ChainInput, ChangeRefusal};
 use slotfin_types::{
-    ApprovedChange, BlockHeader, ChainCommand, ChainEvent, Change, Epoch, Name, NodeIdentity,
-    NodeIndex, NodeSignature, NodeUpdate, ParameterUpdate, SignedChange, Slot, ValidatorEntry,
-    merkle,
+    ApprovedChange, BlockHeader, ChainCommand, Change, Epoch, Name, NodeIdentity, NodeIndex,
+    NodeSignature, NodeUpdate, ParameterUpdate, SignedChange, Slot, ValidatorEntry, merkle,
 };
 
 use crate::{
@@ -42,6 +41,17 @@ fn a_proposer_holds_a_change_back_while_the_next_set_has_no_reachable_quorum() {
     cluster.send_command(0, ChainCommand::SetReachablePeers((1..3).collect()));
     assert_eq!(submit_change(&mut cluster, change.clone()), Epoch(0));
     cluster.send_command(0, ChainCommand::SetReachablePeers((1..4).collect()));
+    assert_eq!(submit_change(&mut cluster, change), Epoch(1));
+}
+
+/// Node 3 has accepted, and has then lost its disk.
+#[test]
+fn a_proposer_holds_a_change_back_while_a_needed_node_reports_that_it_cannot_sign() {
+    let mut cluster = Cluster::new(1, 4);
+    let change = Change { removed_nodes: vec![NodeIndex(1), NodeIndex(2)], ..Change::default() };
+    cluster.send_command(0, ChainCommand::SetNonSigningPeers((3..4).collect()));
+    assert_eq!(submit_change(&mut cluster, change.clone()), Epoch(0));
+    cluster.send_command(0, ChainCommand::SetNonSigningPeers(Default::default()));
     assert_eq!(submit_change(&mut cluster, change), Epoch(1));
 }
 
@@ -133,7 +143,7 @@ fn an_approved_change_with_a_later_expiry_ends_a_deferred_one() {
 }
 
 #[test]
-fn the_block_of_a_replaced_change_is_imported_and_passed_over() {
+fn the_block_of_a_replaced_change_is_imported_and_deferred() {
     for is_replaced in [true, false] {
         let mut cluster = Cluster::new(1, 2);
         let mut signed = Arc::unwrap_or_clone(sign_change(&cluster, Change::default()));
@@ -150,9 +160,7 @@ fn the_block_of_a_replaced_change_is_imported_and_passed_over() {
         cluster.run_for(500);
         let root = header.compute_root();
         assert!(cluster.nodes[1].has_imported(root));
-        let is_passed_over = (cluster.nodes[1].events.iter())
-            .any(|event| matches!(event, ChainEvent::BlockOmitsPayments(found) if *found == root));
-        assert_eq!(is_passed_over, is_replaced);
+        assert_eq!(cluster.nodes[1].has_deferred(root), is_replaced);
     }
 }
 

@@ -154,6 +154,11 @@ impl Node {
         self.events.iter().rev().any(is_match)
     }
 
+    pub fn has_deferred(&self, root: Hash) -> bool {
+        (self.events.iter())
+            .any(|event| matches!(event, ChainEvent::BlockIsDeferred(found) if *found == root))
+    }
+
     pub fn has_rejected(&self, root: Hash) -> bool {
         self.events
             .iter()

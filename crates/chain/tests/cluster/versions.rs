@@ -109,6 +109,7 @@ fn the_pre_vote_passes_over_an_early_activation_and_only_a_vote_stores_it() {
         let is_passed_over = |event: &ChainEvent| matches!(event, ChainEvent::BlockOmitsPayments(found) if *found == root);
         assert!(cluster.nodes[1].has_imported(root));
         assert_eq!(cluster.nodes[1].events.iter().any(is_passed_over), is_early);
+        assert_eq!(cluster.nodes[1].has_deferred(root), is_early);
         assert!(!cluster.nodes.iter().any(has_stored_activation));
         cluster.send_command(1, ChainCommand::StageBlock(root));
         cluster.run_for(1_000);

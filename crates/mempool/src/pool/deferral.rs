@@ -48,6 +48,11 @@ impl Pool {
         can_promise
     }
 
+    /// The log does not say which batches had a promise, so each restored one gets one.
+    pub(super) fn restore_promise(&mut self, name: BatchName) {
+        self.deferral.promises.insert(name, self.finality.header().height);
+    }
+
     /// Ends the promises for decided batches, and for those that have missed their deadline.
     pub(super) fn expire_promises(&mut self) {
         let height = self.finality.header().height;

@@ -48,6 +48,30 @@ fn pass_pre_votes(harness: &mut Harness, ranks: &[usize], root: Hash) {
     }
 }
 
+/// No other block arrives, because the node does not finish its own.
+#[test]
+fn a_deferred_terminal_block_gets_a_vote_only_once_a_third_of_stake_names_it() {
+    for (ranks, is_voted) in [(&[0][..], false), (&[0, 1], true)] {
+        let mut harness = Harness::new(3);
+        harness.are_peers_pre_voting = false;
+        let header = harness.create_proposal(0).proposal.header;
+        let root = header.compute_root();
+        harness.pass_verified_proposal(harness.create_proposal(0));
+        for event in [
+            ChainEvent::BlockIsDeferred(root),
+            ChainEvent::BlockOmitsPayments(root),
+            ChainEvent::BlockImported(header),
+            ChainEvent::BlockIsTerminal(root),
+        ] {
+            harness.pass_input(ReplicaInput::Chain(event));
+        }
+        pass_pre_votes(&mut harness, ranks, root);
+        harness.run_until(SLOT_START_MS + SLOT_MS - 1);
+        let expected = if is_voted { root } else { header.parent_root };
+        assert_eq!(run_slot(&mut harness).1, Some(expected));
+    }
+}
+
 #[test]
 fn only_a_better_ranked_block_stops_a_proposer() {
     for (rank, is_proposing) in [(0, true), (1, true), (3, false)] {
