@@ -66,7 +66,7 @@ so up to a third of honest signers are absent from each. `slotfin_peer_missed_vo
 a quorum's arrived. In the simulator it counted only a cut-off node and one with a wrong clock, with 7 nodes and with the digests of 132.
 A node that pre-votes and then withholds its vote is not counted.
 
-**Limits.** The check is no lock, and a faulty peer can claim sessions that it lacks. An acceptance describes one instant.
+**Limits.** [Concurrent checks](bug-concurrent-stop-checks.md) exclude each other only for half a slot, and a faulty peer can claim sessions that it lacks. An acceptance describes one instant.
 
 **Tests.** `session_graph::tests`, `stop_check_tests` in the simulator, `recovery::acceptances_on_separate_copies_are_submitted_only_by_a_connected_quorum`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
 `recovery::joiners_without_a_session_with_each_other_cannot_accept`,

@@ -1,16 +1,17 @@
 //! Decides whether the network finalizes without this node. One node's live stake does not show
 //! that: its peers may have no sessions with each other.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::time::Duration;
 
+use slotfin_replica::{StopRefusal, StopView};
 use slotfin_types::{
-    ApprovedChange, Bitfield, ChainSpec, MAX_CLOCK_SKEW_MS, NodeIndex,
+    Bitfield, NodeIndex, Timing,
     api::ErrorCode,
-    session_graph::{SessionGraph, format_nodes, format_unconnected_pairs, has_signing_quorum},
+    session_graph::{SessionGraph, format_nodes, format_unconnected_pairs},
 };
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use crate::{ApiError, ApiResult, Backend};
@@ -50,89 +51,89 @@ fn describe_refusal(
     ApiError::new(ErrorCode::NoFinality, message)
 }
 
-/// A peer that has not answered by `deadline` counts as down.
-async fn query_peers(backend: &dyn Backend, deadline: Instant) -> ApiResult<()> {
-    let (mut answers, mut sessions) = (backend.query_sessions()?, BTreeMap::<NodeIndex, _>::new());
-    while let Ok(Some((peer, nodes))) = timeout_at(deadline, answers.recv()).await {
-        sessions.insert(peer, nodes);
-    }
-    let (spec, pending) = read_sets(backend);
-    let (mut graph, mut live_nodes) = (SessionGraph::new(), Bitfield::default());
-    let joining_nodes = sessions.split_off(&NodeIndex(spec.membership.node_count() as u32));
-    for peer in backend.get_peer_reports() {
-        // A peer that signs nothing still confirms the clocks of the others, if its own is right.
-        let is_counted = peer.is_live || peer.clock_offset_ms.unsigned_abs() <= MAX_CLOCK_SKEW_MS;
-        let Some(nodes) = sessions.remove(&peer.node).filter(|_| is_counted) else { continue };
-        graph.insert(peer.node.to_usize(), nodes);
-        if peer.is_live {
-            live_nodes.insert(peer.node.to_usize());
-        }
-    }
-    let is_quorum = |nodes: &Bitfield| spec.membership.is_node_quorum(nodes);
-    if spec.set.get_member(backend.get_node_index()).is_some()
-        && !has_signing_quorum(is_quorum, &graph, &live_nodes)
-    {
-        return Err(describe_refusal(backend, &graph, &live_nodes));
-    }
-    // It can take effect before the proposers notice the stop.
-    let Some(accepted) = pending.filter(|pending| pending.is_accepted) else { return Ok(()) };
-    add_joining_nodes(&mut graph, &mut live_nodes, joining_nodes);
-    match has_signing_quorum(|nodes| accepted.next_quorum.is_met_by(nodes), &graph, &live_nodes) {
-        true => Ok(()),
-        false => Err(describe_next_refusal(backend, &accepted, &live_nodes)),
-    }
-}
-
-/// The current epoch, and its pending change if the next set has this node.
-fn read_sets(backend: &dyn Backend) -> (Arc<ChainSpec>, Option<Arc<ApprovedChange>>) {
-    // The epoch is read last, so a handover between the two reads hides no set.
-    let (pending, spec) = (backend.get_pending_change(), backend.get_sets().get_latest());
-    let pending = pending.filter(|pending| {
-        pending.signed.change.epoch == spec.epoch
-            && pending.next_set.get_member(backend.get_node_index()).is_some()
-    });
-    (spec, pending)
-}
-
-/// Answers list only members. The acceptances vouch for the sessions between joining nodes.
-fn add_joining_nodes(
-    graph: &mut SessionGraph,
-    live_nodes: &mut Bitfield,
-    answers: BTreeMap<NodeIndex, Bitfield>,
-) {
-    let joining_nodes: Bitfield = answers.keys().map(|node| node.to_usize()).collect();
-    graph.values_mut().for_each(|peers| peers.insert_all(&joining_nodes));
-    live_nodes.insert_all(&joining_nodes);
-    for (node, mut peers) in answers {
-        peers.insert_all(&joining_nodes);
-        graph.insert(node.to_usize(), peers);
-    }
-}
-
-fn describe_next_refusal(
-    backend: &dyn Backend,
-    accepted: &ApprovedChange,
-    live_nodes: &Bitfield,
-) -> ApiError {
-    let voters = live_nodes.intersection(accepted.next_quorum.get_voters());
-    let absent_nodes = (accepted.next_set.iter_members().map(|(node, _)| node))
-        .filter(|node| *node != backend.get_node_index() && !voters.contains(node.to_usize()));
+fn describe_next_refusal(absent_nodes: &[NodeIndex]) -> ApiError {
     let message = format!(
-        "the accepted change {} may take effect at any time, and its set would have no connected \
-         quorum without this node; its nodes that are silent, not live, or have not accepted their \
-         new keys: {}. Ask again once it is in effect, or replace it with `slotfin change propose`",
-        accepted.id,
-        format_nodes(absent_nodes.map(|node| node.to_string())),
+        "the accepted change may take effect at any time, and its set would have no connected quorum \
+         without this node; its nodes that are silent, not live, or have not accepted their new \
+         keys: {}. Ask again once it is in effect, or replace it with `slotfin change propose`",
+        format_nodes(absent_nodes.iter().map(NodeIndex::to_string)),
     );
     ApiError::new(ErrorCode::NoFinality, message)
 }
 
-/// The nodes notice a peer's return only with their next probes, when its `/health` may already be
-/// 200. So a refusal in the first half of `duration` counts only if a second query confirms it.
-async fn confirm_refusal<F: Future<Output = ApiResult<()>>>(
+fn with_view<T>(backend: &dyn Backend, read_view: impl FnOnce(StopView) -> T) -> T {
+    // The epoch is read last, so a handover between the two reads hides no set.
+    let (pending, spec) = (backend.get_pending_change(), backend.get_sets().get_latest());
+    let (node, peers) = (backend.get_node_index(), backend.get_peer_reports());
+    read_view(StopView { node, spec: &spec, pending: pending.as_deref(), peers: &peers })
+}
+
+/// A query after which a quorum remains, if no other node stops.
+struct PassedQuery {
     duration: Duration,
+    /// The peers that may be stopping. Empty if a quorum remains without them too.
+    competing_nodes: Vec<NodeIndex>,
+}
+
+/// A peer that has not answered by `deadline` counts as down.
+async fn query_peers(backend: &dyn Backend, deadline: Instant) -> ApiResult<PassedQuery> {
+    let (start, mut receiver, mut answers) =
+        (Instant::now(), backend.query_sessions()?, Vec::new());
+    while let Ok(Some(answer)) = timeout_at(deadline, receiver.recv()).await {
+        answers.push(answer);
+    }
+    with_view(backend, |view| {
+        view.check_stop(answers.iter()).map_err(|refusal| match refusal {
+            StopRefusal::CurrentSet { graph, live_nodes } => {
+                describe_refusal(backend, &graph, &live_nodes)
+            }
+            StopRefusal::NextSet(absent_nodes) => describe_next_refusal(&absent_nodes),
+        })?;
+        let (mut stopping, staying): (Vec<_>, Vec<_>) =
+            answers.iter().partition(|answer| answer.may_be_stopping);
+        if stopping.is_empty() || view.check_stop(staying.into_iter()).is_ok() {
+            stopping.clear();
+        }
+        let competing_nodes = stopping.iter().map(|answer| answer.peer).collect();
+        Ok(PassedQuery { duration: start.elapsed(), competing_nodes })
+    })
+}
+
+/// Each query tells the peers that `node` may stop. So a node passes only by a short query that met no
+/// notice of a needed peer. Otherwise it waits until those peers have had the time to stop, and asks
+/// once more. Of nodes that ask together, the one with the lowest index does so first.
+async fn exclude_other_stops<F: Future<Output = ApiResult<PassedQuery>>>(
+    node: NodeIndex,
+    timing: Timing,
+    first: PassedQuery,
     query: impl Fn(Instant) -> F,
 ) -> ApiResult<()> {
+    let max_duration = Duration::from_millis(timing.stop_query_ms());
+    if !first.competing_nodes.is_empty() {
+        let is_first = first.competing_nodes.iter().all(|peer| node < *peer);
+        let delay = if is_first { Duration::ZERO } else { max_duration / 2 };
+        sleep(Duration::from_millis(timing.stop_notice_ms()) + delay).await;
+    } else if first.duration <= max_duration {
+        return Ok(());
+    }
+    let nodes = query(Instant::now() + max_duration).await?.competing_nodes;
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "a quorum needs nodes that have just asked whether they may stop too: {}; ask again, for one \
+         node at a time",
+        format_nodes(nodes.iter().map(NodeIndex::to_string))
+    );
+    Err(ApiError::new(ErrorCode::NoFinality, message))
+}
+
+/// The nodes notice a peer's return only with their next probes, when its `/health` may already be
+/// 200. So a refusal in the first half of `duration` counts only if a second query confirms it.
+async fn confirm_refusal<T, F: Future<Output = ApiResult<T>>>(
+    duration: Duration,
+    query: impl Fn(Instant) -> F,
+) -> ApiResult<T> {
     let (retry_time, deadline) = (Instant::now() + duration / 2, Instant::now() + duration);
     let result = query(deadline).await;
     if result.is_ok() || Instant::now() > retry_time {
@@ -150,12 +151,11 @@ impl StopChecker {
             let message = "a change has removed the node, and it is still handing over its payments and blocks";
             return Err(ApiError::new(ErrorCode::Syncing, message.into()));
         }
-        // A joining node learns of the last acceptances from the query at the latest.
-        let (spec, pending) = read_sets(backend);
-        if spec.set.get_member(backend.get_node_index()).is_none() && pending.is_none() {
+        if !with_view(backend, |view| view.requires_query()) {
             return Ok(());
         }
-        let slot_duration = Duration::from_millis(backend.get_spec().clock.timing.slot_ms());
+        let timing = backend.get_spec().clock.timing;
+        let slot_duration = Duration::from_millis(timing.slot_ms());
         let mut last_query = self.last_query.lock().await;
         match &*last_query {
             Some(Query { start, result: Some(result) }) if *start > arrival => {
@@ -165,15 +165,62 @@ impl StopChecker {
             None => {}
         }
         let query = last_query.insert(Query { start: Instant::now(), result: None });
-        let result =
-            confirm_refusal(slot_duration, |deadline| query_peers(backend, deadline)).await;
+        let run_query = |deadline| query_peers(backend, deadline);
+        let result = match confirm_refusal(slot_duration, run_query).await {
+            Ok(first) => {
+                exclude_other_stops(backend.get_node_index(), timing, first, run_query).await
+            }
+            Err(refusal) => Err(refusal),
+        };
         query.result.insert(result).clone()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
+    use slotfin_types::{ChainSpec, Genesis};
+
     use super::*;
+
+    /// Any two of the nodes compete, a query of node 0 takes `query_ms`, and nobody stops.
+    #[tokio::test(start_paused = true)]
+    async fn permissions_of_competing_nodes_are_at_least_half_a_slot_apart() {
+        let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
+        let timing = spec.clock.timing;
+        let notice = Duration::from_millis(timing.stop_notice_ms());
+        for (offset_ms, query_ms, expected) in [
+            (0, 10, [true, false]),
+            (50, 10, [true, true]),
+            (2_500, 10, [true, true]),
+            (3_500, 4_000, [false, true]),
+        ] {
+            let (start, query_times) = (Instant::now(), &RefCell::new([None::<Instant>; 2]));
+            let check_stop = async |node: usize| {
+                sleep(Duration::from_millis(node as u64 * offset_ms)).await;
+                let query = |deadline: Instant| async move {
+                    let start = *query_times.borrow_mut()[node].insert(Instant::now());
+                    sleep(Duration::from_millis(10)).await;
+                    let peer =
+                        query_times.borrow()[1 - node].filter(|time| time.elapsed() < notice);
+                    sleep_until(deadline.min(start + Duration::from_millis([query_ms, 10][node])))
+                        .await;
+                    let competing_nodes = Vec::from_iter(peer.map(|_| NodeIndex(1 - node as u32)));
+                    Ok(PassedQuery { duration: start.elapsed(), competing_nodes })
+                };
+                let first = query(Instant::now() + Duration::from_secs(4)).await.unwrap();
+                let result =
+                    exclude_other_stops(NodeIndex(node as u32), timing, first, query).await;
+                result.ok().map(|()| start.elapsed())
+            };
+            let times: [_; 2] = tokio::join!(check_stop(0), check_stop(1)).into();
+            assert_eq!(times.map(|time| time.is_some()), expected, "offset_ms is {offset_ms}");
+            if let [Some(first), Some(second)] = times {
+                assert!(second.abs_diff(first) >= Duration::from_secs(2), "{times:?}");
+            }
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_refusal_is_confirmed_after_half_a_slot_and_no_check_exceeds_the_slot() {

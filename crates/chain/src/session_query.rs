@@ -1,13 +1,17 @@
 //! Asks the members which nodes they reach, so that a node can tell whether it may stop. In statuses,
 //! every change of a session would be broadcast.
 
-use slotfin_types::{ApprovedChange, Bitfield, NodeIndex, Topic};
+use std::collections::BTreeMap;
+
+use slotfin_types::{
+    ApprovedChange, Bitfield, NodeIndex, Topic, UnixMs, session_graph::SessionAnswer,
+};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{context::Context, epoch_sync::EpochSync, message::Message};
 
-/// Receives a member and the members that it reaches, once for each answer.
-pub type SessionSender = UnboundedSender<(NodeIndex, Bitfield)>;
+/// Receives each answer.
+pub type SessionSender = UnboundedSender<SessionAnswer>;
 
 /// The latest query. A new one ends it.
 #[derive(Default)]
@@ -15,7 +19,9 @@ pub(crate) struct SessionQuery {
     id: u64,
     awaited_nodes: Bitfield,
     /// The answers that `sender` has not been given.
-    answers: Vec<(NodeIndex, Bitfield)>,
+    answers: Vec<SessionAnswer>,
+    /// When each peer last sent a query.
+    query_times: BTreeMap<NodeIndex, UnixMs>,
     /// Dropped after the last answer.
     sender: Option<SessionSender>,
 }
@@ -26,13 +32,14 @@ fn list_reachable_members(context: &Context) -> Bitfield {
     members.map(NodeIndex::to_usize).collect()
 }
 
-/// `Topic::Blocks` does not wait behind a sync.
-pub(crate) fn answer_query(context: &mut Context, peer: NodeIndex, id: u64) {
-    let answer = Message::SessionAnswer((id, list_reachable_members(context)));
-    context.send_message(peer, Topic::Blocks, answer);
-}
-
 impl SessionQuery {
+    /// `Topic::Blocks` does not wait behind a sync.
+    pub fn answer_query(&mut self, context: &mut Context, peer: NodeIndex, id: u64) {
+        self.query_times.insert(peer, context.now);
+        let answer = Message::SessionAnswer((id, list_reachable_members(context)));
+        context.send_message(peer, Topic::Blocks, answer);
+    }
+
     /// Also asks the joining nodes of the `pending` change.
     pub fn start_query(
         &mut self,
@@ -61,7 +68,11 @@ impl SessionQuery {
             && nodes.fits_within(context.spec.membership.node_count())
         {
             self.awaited_nodes.remove(peer.to_usize());
-            self.answers.push((peer, nodes));
+            // A peer that asked first has sent its query before this answer, on the same stream.
+            let may_be_stopping = (self.query_times.get(&peer)).is_some_and(|time| {
+                !context.has_elapsed(*time, context.get_timing().stop_notice_ms())
+            });
+            self.answers.push(SessionAnswer { peer, sessions: nodes, may_be_stopping });
         }
     }
 
@@ -69,7 +80,7 @@ impl SessionQuery {
     /// A peer announces those before it answers, so the receiver judges by the sets that it knew.
     pub fn deliver_answers(&mut self, epoch_sync: &EpochSync) {
         let Some(sender) = &self.sender else { return self.answers.clear() };
-        let mut answers = self.answers.extract_if(.., |(peer, _)| !epoch_sync.has_claim(*peer));
+        let mut answers = self.answers.extract_if(.., |answer| !epoch_sync.has_claim(answer.peer));
         let is_closed = answers.any(|answer| sender.send(answer).is_err());
         drop(answers);
         if is_closed || self.awaited_nodes.is_empty() && self.answers.is_empty() {

@@ -2,7 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use crate::Bitfield;
+use crate::{Bitfield, NodeIndex};
+
+/// A peer's answer to the query of a stop check.
+#[derive(Clone, Debug)]
+pub struct SessionAnswer {
+    /// The answering node.
+    pub peer: NodeIndex,
+    /// The members that it reaches.
+    pub sessions: Bitfield,
+    /// Whether it has sent a query of its own within [`crate::Timing::stop_notice_ms`].
+    pub may_be_stopping: bool,
+}
 
 /// Each node, with the nodes that it reaches.
 pub type SessionGraph = BTreeMap<usize, Bitfield>;
@@ -79,7 +90,7 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::{ChainSpec, Genesis, NodeIndex};
+    use crate::{ChainSpec, Genesis};
 
     /// The oracle tries every subset of the nodes, with a quorum rule of its own.
     #[test]

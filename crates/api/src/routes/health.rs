@@ -77,9 +77,10 @@ pub(super) async fn get_liveness() -> Json<HealthResponse> {
     Json(HealthResponse { status: "live" })
 }
 
-/// Whether the network finalizes without this node. It asks the peers, which takes up to two slots.
+/// Whether the network finalizes without this node. It asks the peers, which takes up to two slots, or
+/// four beside the checks of other nodes.
 ///
-/// It is advice, not a lock: two nodes that ask at the same time can both get 200.
+/// After a 200, the checks of other nodes count this one as stopped for half a slot, so stop it at once.
 #[utoipa::path(get, path = "/health/stop", tag = "node", responses(
     (status = 200, description = "A connected quorum signs without this node.", body = HealthResponse),
     (status = 429, description = "`overloaded`.", body = ErrorResponse),

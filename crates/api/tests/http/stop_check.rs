@@ -7,12 +7,17 @@ use slotfin_types::{
     NodeSignature, NodeUpdate, OperatorKey, Parallelism, Round, SignedChange, ValidatorEntry,
     ValidatorSet,
     api::{ErrorCode, SyncProgress},
+    session_graph::SessionAnswer,
 };
 
 use crate::{
     client::{TestServer, assert_error},
     fake_node::FakeNode,
 };
+
+fn create_answer(peer: NodeIndex) -> SessionAnswer {
+    SessionAnswer { peer, sessions: (0..3).collect(), may_be_stopping: false }
+}
 
 fn start_server() -> TestServer {
     let genesis = Genesis::without_keys(3, (0..3).map(|index| (NodeIndex(index), 1)));
@@ -33,7 +38,7 @@ fn start_server() -> TestServer {
         has_slow_uplink: false,
     };
     node.state.get_mut().peers = peers.map(create_report).into();
-    node.state.get_mut().sessions = peers.map(|peer| (peer, (0..3).collect())).into();
+    node.state.get_mut().sessions = peers.map(create_answer).into();
     TestServer::with_node(node)
 }
 
@@ -66,6 +71,14 @@ async fn missing_history_fails_the_health_check_but_forbids_no_stop() {
     });
     assert_eq!(server.get("/health").await.status(), 503);
     assert_eq!(server.get("/health/stop").await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_needed_peer_that_keeps_asking_for_its_own_stop_forbids_this_one() {
+    let server = start_server();
+    server.node.state.lock().sessions[1].may_be_stopping = true;
+    let response = server.get("/health/stop").await;
+    assert_error(response, 503, ErrorCode::NoFinality, &["may stop too: 2;"]).await;
 }
 
 struct TrustingVerifier;
@@ -136,7 +149,7 @@ async fn a_joining_node_counts_for_a_stop_if_it_has_accepted_and_answers() {
     set_pending_change(&server, change.clone(), &[0, 1, 2, 3]);
     let response = server.get("/health/stop").await;
     assert_error(response, 503, ErrorCode::NoFinality, &["their new keys: 3."]).await;
-    server.node.state.lock().sessions.push((NodeIndex(3), (0..3).collect()));
+    server.node.state.lock().sessions.push(create_answer(NodeIndex(3)));
     assert_eq!(server.get("/health/stop").await.status(), 200);
     set_pending_change(&server, change, &[0, 1, 2]);
     let response = server.get("/health/stop").await;

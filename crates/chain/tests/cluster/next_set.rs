@@ -179,6 +179,24 @@ fn a_session_query_ends_only_once_the_node_has_the_change_that_a_peer_had() {
     assert!(has_answer && epochs.get_pending_change(cluster.get_slot()).is_some());
 }
 
+#[test]
+fn of_two_session_queries_the_later_one_sees_the_other_until_its_notice_ends() {
+    for (delay_ms, expected) in
+        [(0, [true, true]), (SLOT_MS / 2, [false, true]), (SLOT_MS, [false, false])]
+    {
+        let mut cluster = Cluster::new(1, 2);
+        let receivers = [0, 1].map(|index| {
+            let (sender, answers) = tokio::sync::mpsc::unbounded_channel();
+            cluster.pass_input(index, ChainInput::QuerySessions(sender));
+            cluster.run_for(delay_ms);
+            answers
+        });
+        cluster.run_for(SLOT_MS);
+        let actual = receivers.map(|mut answers| answers.try_recv().unwrap().may_be_stopping);
+        assert_eq!(actual, expected, "delay_ms is {delay_ms}");
+    }
+}
+
 /// Node 1 has accepted the change and answers probes, but holds no block and receives none.
 #[test]
 #[should_panic(expected = "the chain was handed to a set that cannot finalize")]

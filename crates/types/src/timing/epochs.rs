@@ -20,6 +20,16 @@ impl Timing {
         }
     }
 
+    /// The longest query of a stop check that may end with its permission.
+    pub fn stop_query_ms(self) -> u64 {
+        self.slot_ms() / 4
+    }
+
+    /// For how long after its query a peer may be about to stop. That leaves it half a slot.
+    pub fn stop_notice_ms(self) -> u64 {
+        self.stop_query_ms() + self.slot_ms() / 2
+    }
+
     /// How long before its slot a proposer must hold an accepted change, so that voters hold it too.
     pub fn change_inclusion_delay_ms(self) -> u64 {
         self.interval_ms()
