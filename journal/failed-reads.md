@@ -27,5 +27,6 @@ Reading found more, each with a test except the first:
 
 - The readers of earlier formats ran after any error. An `EIO` in one attempt and a mismatch in the other passed for corruption.
 - The rebuilding of a lost `tip` skipped a block whose read failed, and so lowered the tip.
+- `accept-checkpoint` advised "A damaged last copy", which reverses payments.
 - Pruning removed a block without saving its header.
 - Unreadable `addresses` or an unreadable rotated audit log counted as absent, and one `EIO` discarded the account index.

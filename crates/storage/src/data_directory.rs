@@ -398,14 +398,15 @@ impl DataDirectory {
     /// Fails unless genesis or an intact snapshot, and the blocks above it, give the tip's state.
     fn check_state_sources(&self, reader: &ChainReader) -> Result<()> {
         let (snapshots, tip_height) = (SnapshotStore::open(self)?, reader.get_tip().height);
-        let snapshot_height = snapshots.list_heights()?.into_iter().find(|height| {
-            let snapshot = snapshots.try_open_snapshot(*height);
-            *height <= tip_height && snapshot.and_then(|snapshot| snapshot.verify_chunks()).is_ok()
-        });
+        let snapshot_height = snapshots
+            .list_heights()?
+            .into_iter()
+            .find(|height| *height <= tip_height && snapshots.is_intact(*height));
         let mut heights = (snapshot_height.unwrap_or_default().0 + 1..=tip_height.0).map(Height);
         let Some(height) = heights.find(|height| reader.verify_body(*height).is_err()) else {
             return Ok(());
         };
+        snapshots.take_read_failure().or_else(|| reader.take_read_failure()).map_or(Ok(()), Err)?;
         let reason = format!(
             "block {height} is missing or corrupt and no later snapshot is intact, so the state at \
              height {tip_height} cannot be rebuilt; start the node beside a peer that has that block \

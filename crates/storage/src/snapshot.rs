@@ -142,6 +142,12 @@ impl SnapshotStore {
         self.directory.disk.remove_file(&format_snapshot_path(height))
     }
 
+    /// Whether all of the snapshot at `height` is readable. It removes nothing.
+    pub(crate) fn is_intact(&self, height: Height) -> bool {
+        let result = self.try_open_snapshot(height).and_then(|snapshot| snapshot.verify_chunks());
+        result.inspect_err(|error| self.read_failure.record_error(error)).is_ok()
+    }
+
     pub(crate) fn try_open_snapshot(&self, height: Height) -> Result<Snapshot> {
         let file = self.directory.disk.open_file(&format_snapshot_path(height), OpenMode::Read)?;
         let footer_offset = file.get_length()?.saturating_sub(record::get_record_bytes(8));

@@ -81,3 +81,19 @@ fn a_read_only_store_keeps_corrupt_and_partial_snapshots() {
     assert!(SnapshotStore::open_read_only(&directory).open_snapshot(Height(1)).is_none());
     assert_eq!(disk.list_paths(), paths);
 }
+
+#[test]
+fn a_failed_read_is_not_reported_as_a_damaged_last_copy() {
+    let (chain, disk) = (make_chain(4, 5, 2), MemoryDisk::default());
+    finalize_each(&mut open_store(&disk).0, &chain[1..]);
+    save_snapshot(&open_directory(&disk).unwrap(), 3).unwrap();
+    disk.remove_file("blocks/00000000/000000000002.block").unwrap();
+    sweep_reads(&disk, |disk, read_index| {
+        let directory = DataDirectory::open_existing(Arc::new(disk.clone()), &make_spec()).unwrap();
+        disk.fail_read_after(read_index, ReadFault::Once);
+        if let Err(error) = directory.accept_checkpoint(chain[5].header.compute_root()) {
+            assert!(error.to_string().contains("os error 5"), "{error}");
+        }
+        !disk.clear_read_faults().is_empty()
+    });
+}
