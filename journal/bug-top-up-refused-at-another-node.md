@@ -21,7 +21,7 @@ The same balance decides whether a refusal for an [allowance](bug-allowance-repo
 | Count pending payments too | It needs an index by recipient on the hot path, and a pending top-up is not finalized anywhere. |
 | Hold the request until the block is finalized | It would save the wallet one retry, but delay the rest of its batch by up to 425 ms. Not built. |
 
-**Limit.** A node that is cut off cannot know of a block that the others finalize within its first interval, or while its clock is behind. Only a round trip to a quorum for each refusal would show that.
+The table's first row was [too weak for a node that is cut off](bug-cut-off-node-refuses-funded-payment.md).
 
 **Cost.** One binary search in each unfinalized block, for a payment that exceeds the balance or creates an account.
 

@@ -33,6 +33,9 @@ impl From<ReplicaOutput> for Effect {
             ReplicaOutput::Send(outgoing) => Self::Send(outgoing),
             ReplicaOutput::Chain(command) => Self::Chain(ChainInput::Command(command)),
             ReplicaOutput::SetPoolPeers(peers) => Self::Pool(PoolInput::ReachablePeers(peers)),
+            ReplicaOutput::SetPoolAgreement { slot, clock_offset_ms } => {
+                Self::Pool(PoolInput::Agreement { slot, clock_offset_ms })
+            }
             ReplicaOutput::SetPoolTopology { regions, uplinks } => {
                 Self::Pool(PoolInput::Topology { regions, uplinks })
             }

@@ -100,6 +100,8 @@ pub(crate) struct Request {
     pub client: ClientId,
     /// The latest slot whose block the client may have seen finalized.
     finalizable_slot: Slot,
+    /// Whether the quorum may have chosen a block of that slot which this node does not hold.
+    pub lacks_agreement: bool,
     pub entry_count: usize,
     /// The entries, until they become `submissions`.
     payments: Vec<Payment>,
@@ -122,6 +124,11 @@ impl Request {
     ) -> Self {
         let entry_count = payments.len();
         Self { number, client, finalizable_slot, entry_count, payments, ..Self::default() }
+    }
+
+    /// The state must be read again afterwards.
+    pub fn update_agreement(&mut self, agreed_slot: Option<Slot>) {
+        self.lacks_agreement = agreed_slot.is_some_and(|slot| slot < self.finalizable_slot);
     }
 
     /// Moves the prepared units from `unit_index` on into the part `part_index`.
@@ -161,7 +168,8 @@ impl Request {
         let check = DeclineCheck {
             state: &state,
             unfinalized: &unfinalized,
-            lacks_block: unfinalized.get_head_slot(&state) < self.finalizable_slot,
+            lacks_block: self.lacks_agreement
+                || unfinalized.get_head_slot(&state) < self.finalizable_slot,
             parameters: &parameters.current,
             next_parameters: parameters.next.as_ref(),
         };

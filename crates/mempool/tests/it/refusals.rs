@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotfin_mempool::{AllowanceStatus, ClientId, PoolInput, Refusal, Undecided};
 use slotfin_types::api::ErrorCode;
-use slotfin_types::{ChainSpec, Genesis, Payment};
+use slotfin_types::{ChainSpec, Genesis, Payment, Slot};
 
 use crate::fixture::{BAD_SIGNATURE, SLOT_MS, TestChain, create_payment, derive_key};
 use crate::intake::TestIntake;
@@ -57,6 +57,50 @@ fn a_payment_that_another_node_may_have_seen_funded_gets_a_retryable_refusal() {
         assert_eq!(find_codes(&network, 2), [retryable, retryable], "without the block");
         network.nodes[1].finalize_block(&proposal.0);
         assert_eq!(find_codes(&network, 1), [None, insufficient]);
+    }
+}
+
+#[test]
+fn a_refusal_is_final_only_with_the_quorums_block_of_the_median_clocks_slot() {
+    let (syncing, insufficient) = (ErrorCode::Syncing, ErrorCode::InsufficientFunds);
+    // The node holds a block of slot 1.
+    for (now, agreed_slot, clock_offset_ms, expected) in [
+        (SLOT_MS + 100, 1, 0, insufficient),
+        (SLOT_MS + 1_000, 0, 0, syncing),
+        (2 * SLOT_MS + 100, 1, 0, syncing),
+        (2 * SLOT_MS - 800, 1, -900, syncing),
+        (2 * SLOT_MS + 800, 1, 900, insufficient),
+    ] {
+        let mut network = TestNetwork::new(1, 100);
+        network.nodes[0].build_on_tip(1);
+        network.now = now;
+        let input = PoolInput::Agreement { slot: Slot(agreed_slot), clock_offset_ms };
+        network.nodes[0].pass_input(now, input);
+        let refusal = find_refusal(&network, 0, create_payment(5_000, 2, 100, 0));
+        assert_eq!(refusal.map(|refusal| refusal.get_code()), Some(expected), "at {now}");
+    }
+}
+
+#[test]
+fn a_refusal_at_the_start_of_a_slot_waits_for_the_quorums_block() {
+    for (has_agreement, expected) in
+        [(true, ErrorCode::InsufficientFunds), (false, ErrorCode::Syncing)]
+    {
+        let mut network = TestNetwork::new(1, 100);
+        let create_agreement = |slot| PoolInput::Agreement { slot: Slot(slot), clock_offset_ms: 0 };
+        network.advance_clock(SLOT_MS);
+        network.nodes[0].pass_input(SLOT_MS, create_agreement(0));
+        let payments = vec![create_payment(5_000, 2, 100, 0)];
+        network.nodes[0].pass_input(SLOT_MS, PoolInput::Submit(0, ClientId(0), payments));
+        network.advance_clock(SLOT_MS + 200);
+        assert!(network.nodes[0].machine.get_mut().poll_answer().is_none());
+        network.nodes[0].build_on_tip(1);
+        if has_agreement {
+            network.nodes[0].pass_input(network.now, create_agreement(1));
+        }
+        network.advance_clock(SLOT_MS + 600);
+        let (_, answer) = network.nodes[0].machine.get_mut().poll_answer().unwrap();
+        assert_eq!(answer.unwrap()[0].unwrap_err().get_code(), expected);
     }
 }
 

@@ -23,6 +23,8 @@ use crate::{
 
 /// The number of peers, next in index order, that a node tells of a new finalized round.
 const FINALITY_RECIPIENT_COUNT: usize = 24;
+/// Less than the two rounds of votes that precede finality.
+const MIN_OFFSET_CHANGE_MS: u64 = 10;
 /// A new job time goes to this many proposers of each of this many slots. Later ones have probed by then.
 const JOB_TIME_PROPOSER_COUNT: usize = 6;
 const JOB_TIME_SLOTS: u64 = 3;
@@ -54,6 +56,8 @@ pub(crate) struct ControlPlane {
     pub digests: Digests,
     announced_status: Status,
     announced_pool_peers: Bitfield,
+    /// The slot and the clock offset.
+    announced_agreement: Option<(Slot, i64)>,
     /// Awaited messages are redundant before this slot.
     redundancy_end_slot: Slot,
 }
@@ -66,6 +70,7 @@ impl ControlPlane {
             digests,
             announced_status: Status::default(),
             announced_pool_peers: Bitfield::default(),
+            announced_agreement: None,
             redundancy_end_slot: Slot(0),
         }
     }
@@ -87,6 +92,24 @@ impl ControlPlane {
         if peers != self.announced_pool_peers {
             self.announced_pool_peers = peers.clone();
             context.push_output(ReplicaOutput::SetPoolPeers(peers));
+        }
+    }
+
+    /// Tells the pool of a later `slot` or a changed offset. Without a quorum, the last offset stays.
+    pub fn announce_agreement(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        offset_ms: Option<i64>,
+    ) {
+        let (last_slot, last_offset_ms) = self.announced_agreement.unwrap_or_default();
+        let offset_ms = offset_ms
+            .filter(|offset_ms| offset_ms.abs_diff(last_offset_ms) >= MIN_OFFSET_CHANGE_MS);
+        if self.announced_agreement.is_none() || slot > last_slot || offset_ms.is_some() {
+            let (slot, clock_offset_ms) =
+                (slot.max(last_slot), offset_ms.unwrap_or(last_offset_ms));
+            self.announced_agreement = Some((slot, clock_offset_ms));
+            context.push_output(ReplicaOutput::SetPoolAgreement { slot, clock_offset_ms });
         }
     }
 

@@ -104,6 +104,8 @@ fn a_refusal_is_retryable_while_an_unfinalized_block_may_remove_its_cause() {
     let refusals =
         "would_decline would_decline would_decline would_decline would_decline insufficient_funds";
     assert_eq!(submit_all(&network), refusals);
+    // No refusal is final without a block of the current slot.
+    network.nodes[0].build_on_tip(2);
     network.submit_transactions(0, &removals);
     network.advance_clock(2 * SLOT_MS);
     let (orphan, _) = network.nodes[0].build_on_tip(2);

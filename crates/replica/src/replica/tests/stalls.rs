@@ -87,3 +87,17 @@ fn watermarks_that_forbid_every_vote_are_reported() {
         assert_eq!(get_signing_state(&harness), (Some(SigningBlocker::Watermarks), false));
     }
 }
+
+#[test]
+fn the_pool_learns_of_an_agreement_only_in_a_slot_with_a_quorum_of_pre_votes() {
+    for are_peers_pre_voting in [true, false] {
+        let mut harness = Harness::new(1);
+        harness.are_peers_pre_voting = are_peers_pre_voting;
+        harness.run_until(SLOT_START_MS + SLOT_MS - 10);
+        let agreed_slot = harness.outputs.iter().rev().find_map(|output| match output {
+            ReplicaOutput::SetPoolAgreement { slot, .. } => Some(*slot),
+            _ => None,
+        });
+        assert_eq!(agreed_slot == Some(harness.replica.context.slot()), are_peers_pre_voting);
+    }
+}
