@@ -18,10 +18,10 @@ The test review (a model) objected that this needs *all* files to roll back, whi
 | A change time later than the last write | A volume snapshot restores that too. A `chown` of each volume, which container platforms do at a start, would flag every node and halt the network. |
 | The node's own vote, above its watermarks, in a peer's certificate | It needs snapshots of different slots. The newest node and up to a third that the certificate omits still look intact. That is over a third, with which the network must resume after the others' marked restores. Counting only the signers as intact would halt it when one node is restored and a third is down. |
 
-So this is a limit of the fault model, and no longer listed as a bug. Generated configurations and the systemd unit now set `audit_log` outside `data_dir`, which leaves snapshots of whole machines. Below a third of stake, [leases](leases-with-floors.md) make those harmless.
+So this is a limit of the fault model, and the README lists it as one. Generated configurations and the systemd unit now set `audit_log` outside `data_dir`, which leaves snapshots of whole machines. Below a third of stake, [leases](leases-with-floors.md) make those harmless.
 
 The same holds for two processes of a node with a third of stake. Each can reach a quorum through peers that the other does not reach, and to each side the run equals one in which the other process has crashed. That run must go on.
 
 **Cost.** A network that first starts over a day after its genesis needs the flag.
 
-**Tests.** `recovery::the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted`, `recovery::genesis_is_refused_a_day_after_its_time_unless_the_start_is_late`, and `recovery::outside_the_fault_model_a_rollback_of_the_audit_log_too_is_not_detected`, in the `node_process` suite.
+**Tests.** `recovery::the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted`, `recovery::genesis_is_refused_a_day_after_its_time_unless_the_start_is_late`, and the expected failure `recovery::known_issue_a_rollback_of_the_audit_log_too_is_detected`, in the `node_process` suite.

@@ -527,9 +527,11 @@ fn a_rotated_audit_log_reveals_a_rollback() {
 }
 
 #[test]
-fn outside_the_fault_model_a_rollback_of_the_audit_log_too_is_not_detected() {
+#[should_panic(expected = "the rollback is not detected")]
+fn known_issue_a_rollback_of_the_audit_log_too_is_detected() {
     let network = create_network(1);
     let node = start_after_rollback(&network, "data-0 audit.jsonl");
-    node.wait_until_ready();
-    assert!(!node.read_log().contains("has lost data"));
+    let has_flag = || get_status(&node)["data_loss"] == "restored";
+    wait_until(|| has_flag() || get_status(&node)["sync_state"] == "ready");
+    assert!(has_flag(), "the rollback is not detected");
 }
