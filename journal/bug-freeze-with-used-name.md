@@ -8,6 +8,9 @@
 transaction has undone the state, and with 3 if no node answers. Sending the operation again under the used name was rejected: a late retry of an old
 command would then undo a newer decision.
 
-**Cost.** One read. With `--genesis`, the receipt proves the operation, but the present state rests on the node.
+A first version read at the height of the lane's answer. A node that lagged behind the unfreeze then still confirmed the freeze. A repetition now waits until a node
+has finalized the current slot.
+
+**Cost.** One read, and up to a slot for a repetition. With `--genesis`, the receipt proves the operation, but the present state rests on the node.
 
 **Test.** `a_used_name_does_not_confirm_a_freeze_or_signers_that_were_undone`.

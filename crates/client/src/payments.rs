@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use slotfin_crypto::{WalletKey, check_account};
 use slotfin_types::{
     AccountKey, Hash, Payment, PaymentId, Reference, Slot,
-    api::{ErrorCode, ErrorDetail, PaymentResponse, PaymentStatus},
+    api::{ErrorCode, PaymentResponse, PaymentStatus},
 };
 use tokio::{sync::Notify, time::sleep};
 
@@ -82,13 +82,8 @@ impl Client {
     ) -> Result<PaymentResponse, SubmitError> {
         let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
-            if let Some(slot) = min_slot
-                && self.fetch_checked_status(node).await?.finalized.checkpoint_slot < slot
-            {
-                let message = format!("slot {slot} is not finalized yet");
-                return Err(node
-                    .endpoint
-                    .create_refusal(ErrorDetail::new(ErrorCode::Syncing, message)));
+            if let Some(slot) = min_slot {
+                self.check_finalized_slot(node, slot).await?;
             }
             let result = node.send_submission(signed, is_undecided.load(Relaxed)).await;
             if result.as_ref().is_err_and(ClientError::is_conclusive) {

@@ -227,16 +227,19 @@ fn a_used_name_does_not_confirm_a_freeze_or_signers_that_were_undone() {
         .map(|action| format!("issuer {action} @1 --name {action} --devnet-wallet 31 @node"));
     network.expect_success(&freeze);
     network.expect_success(&freeze);
+    let finalized = network.fetch_route("/v1/status")["finalized"].take();
     network.expect_success(&unfreeze);
-    network.expect_output(&freeze, 1, "\"freeze @1\" has applied once");
 
-    // A node that lags shows the account as it was before the last transaction.
-    let proxy = Proxy::start(&network.api_address, async |request: Request| {
-        let is_lane = request.uri.path().contains("/lanes/");
-        let fields = if is_lane { json!({}) } else { json!({ "is_frozen": true, "height": 0 }) };
+    // The first node lags, and shows the account as it was before the last transaction.
+    let proxy = Proxy::start(&network.api_address, async move |request: Request| {
+        let fields =
+            json!({ "is_frozen": true, "height": finalized["height"], "finalized": finalized });
         replace_fields(request.forward_to_node().await, fields)
     });
-    network.expect_success(&unfreeze.replace("@node", &format!("{} @node", proxy.node_flag)));
+    let [freeze, unfreeze] = [freeze, unfreeze]
+        .map(|command| command.replace("@node", &format!("{} @node", proxy.node_flag)));
+    network.expect_output(&freeze, 1, "\"freeze @1\" has applied once");
+    network.expect_success(&unfreeze);
 }
 
 #[test]

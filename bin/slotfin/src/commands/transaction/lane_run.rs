@@ -118,7 +118,7 @@ impl<'a> LaneRun<'a> {
                 _ => return Err(error.context("nothing was sent")),
             },
         };
-        let totals = self.compute_totals();
+        let (totals, is_repetition) = (self.compute_totals(), self.get_remaining().is_empty());
         let mut result = match (rejection, self.get_remaining()) {
             (Some(rejection), _) => Err(rejection),
             (None, []) => Ok(self.writer.get_progress()),
@@ -147,6 +147,7 @@ impl<'a> LaneRun<'a> {
             result = Err(LaneError::Undecided(message));
         }
         if let Ok(LaneProgress { height, .. }) = result {
+            let height = (!is_repetition).then_some(height);
             check_requested_state(self.client, self.sender, self.operations, height).await?;
         }
         let summary =

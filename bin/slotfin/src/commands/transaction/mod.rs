@@ -103,8 +103,8 @@ async fn settle_without_lane(
         Err(SubmitError::Undecided(id, cause)) => report_undecided(id, cause),
         result => cross_check_status(client, result?).await,
     };
-    if let (PaymentStatus::Finalized, Some(height)) = (response.status, response.height) {
-        check_requested_state(client, signer.get_account(), operations, height).await?;
+    if response.status == PaymentStatus::Finalized {
+        check_requested_state(client, signer.get_account(), operations, response.height).await?;
     }
     options.output.print_payment(&response, true)
 }

@@ -9,12 +9,12 @@ use slotfin_types::{AccountKey, Height, Operation, SignerSet};
 use super::describe_operation;
 
 /// Fails unless the accounts have the freezes and the signers that `operations` of `sender` set. The
-/// operations have applied by `height`.
+/// operations have applied in this command by `height`, or with `None` before it.
 pub async fn check_requested_state(
     client: &Client,
     sender: AccountKey,
     operations: &[Operation],
-    height: Height,
+    mut height: Option<Height>,
 ) -> anyhow::Result<()> {
     // Only the last operation of a kind on an account counts.
     let mut checked_states = BTreeSet::new();
@@ -27,7 +27,15 @@ pub async fn check_requested_state(
         if !checked_states.insert((key, operation.get_kind() as u8)) {
             continue;
         }
-        let account = client.get_account(key, height).await.map_err(|error| {
+        let reading = async {
+            // A node that lags may show the state before the transaction that has undone it.
+            let min_height = match height {
+                Some(height) => height,
+                None => *height.insert(client.wait_for_current_height().await?),
+            };
+            client.get_account(key, min_height).await
+        };
+        let account = reading.await.map_err(|error| {
             LaneError::Undecided(format!(
                 "the operation has applied, but no node shows the account's present state: {error}"
             ))
