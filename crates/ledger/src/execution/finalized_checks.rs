@@ -8,8 +8,8 @@ use slotfin_types::{
 };
 
 use super::rules::{self, LaneRule, StateView};
-use crate::PreparedPayment;
 use crate::state::{FinalizedState, Record, RecordKey, RecordSource};
+use crate::{PreparedPayment, UnfinalizedBlocks};
 
 impl RecordSource for FinalizedState {
     fn find_record(&self, key: &RecordKey) -> Option<Record> {
@@ -24,6 +24,28 @@ impl StateView for FinalizedState {
 
     fn get_supply(&self) -> u64 {
         self.version.supply
+    }
+}
+
+/// The finalized state, with each balance at its maximum among the unfinalized blocks.
+struct MaxBalanceView<'a> {
+    state: &'a FinalizedState,
+    unfinalized: &'a UnfinalizedBlocks,
+}
+
+impl RecordSource for MaxBalanceView<'_> {
+    fn find_record(&self, key: &RecordKey) -> Option<Record> {
+        self.state.find_record(key)
+    }
+}
+
+impl StateView for MaxBalanceView<'_> {
+    fn find_balance(&self, key: &AccountKey) -> Option<u64> {
+        self.unfinalized.find_max_balance(self.state, key)
+    }
+
+    fn get_supply(&self) -> u64 {
+        self.state.version.supply
     }
 }
 
@@ -83,6 +105,19 @@ impl FinalizedState {
         parameters: &ChainParameters,
     ) -> Result<(), Outcome> {
         rules::check_transaction(self, transaction, parameters, LaneRule::AllowsAhead)
+    }
+
+    /// Whether an operation of `transaction` lacks funds even with the highest balances of `unfinalized`.
+    pub fn is_underfunded_after(
+        &self,
+        unfinalized: &UnfinalizedBlocks,
+        transaction: &Transaction,
+        parameters: &ChainParameters,
+    ) -> bool {
+        let view = MaxBalanceView { state: self, unfinalized };
+        let result =
+            rules::check_transaction(&view, transaction, parameters, LaneRule::AllowsAhead);
+        matches!(result, Err(Outcome::OperationUnderfunded(_)))
     }
 
     /// By how much `transaction` would raise [`crate::StateSize::count_charged_accounts`], without

@@ -85,8 +85,8 @@ pub(crate) fn check_transaction(
     check_operations(state, transaction, balance.ok_or(Outcome::InsufficientFunds)?)
 }
 
-/// Follows the sender's `balance` and the supply through the operations. No sum wraps, because the
-/// supply bounds each balance.
+/// Follows the sender's `balance` and the supply through the operations. The supply bounds each sum,
+/// unless `state` combines the balances of several blocks.
 fn check_operations(
     state: &impl StateView,
     Transaction { sender, operations, .. }: &Transaction,
@@ -110,11 +110,11 @@ fn check_operations(
             }
             Operation::Mint { amount, .. } => {
                 supply = supply.checked_add(*amount).ok_or(Outcome::SupplyOverflow(index))?;
-                balance += amount;
+                balance = balance.saturating_add(*amount);
             }
             Operation::Burn { amount, .. } => {
                 balance = balance.checked_sub(*amount).ok_or(underfunded)?;
-                supply -= amount;
+                supply = supply.saturating_sub(*amount);
             }
             // The account is frozen, so no transfer has credited it, and it is not the sender.
             Operation::Seize { account, amount, .. } => {
@@ -124,7 +124,7 @@ fn check_operations(
                     return Err(underfunded);
                 }
                 seizures.push((account, *amount));
-                balance += amount;
+                balance = balance.saturating_add(*amount);
             }
             Operation::SetFrozen { account, is_frozen } => freezes.push((account, *is_frozen)),
             Operation::SetSigners(_) => {}

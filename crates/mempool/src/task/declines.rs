@@ -116,9 +116,9 @@ impl DeclineCheck<'_> {
             Decline::ReplacedKey => !has_new_controls(sender),
             Decline::Frozen { account, .. } => !has_new_controls(&account),
             Decline::Unauthorized(_) => !has_new_roles && !debited.any(has_new_controls),
-            Decline::Underfunded(_) => {
-                debited.all(|key| self.find_max_balance(key) == self.state.get_balance(key))
-            }
+            Decline::Underfunded(_) => submission.get_transaction().is_some_and(|transaction| {
+                self.state.is_underfunded_after(self.unfinalized, transaction, self.parameters)
+            }),
             Decline::UnknownSender => {
                 self.unfinalized.find_max_balance(self.state, sender).is_none()
             }

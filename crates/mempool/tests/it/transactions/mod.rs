@@ -6,6 +6,7 @@ mod batches;
 mod blocks;
 mod lanes;
 mod shares;
+mod unfinalized_funds;
 
 use std::ops::Range;
 use std::sync::Arc;
