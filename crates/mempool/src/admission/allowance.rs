@@ -42,12 +42,20 @@ fn compute_decay_factor(slot_count: u64) -> f64 {
 }
 
 /// The payments and rows of `blocks` that moved money.
-fn iter_paid_rows(blocks: &[ExecutedBlock]) -> impl Iterator<Item = &Payment> {
+fn iter_paid_rows(blocks: &[ExecutedBlock]) -> impl DoubleEndedIterator<Item = &Payment> {
     (blocks
         .iter()
         .flat_map(|executed| executed.block.payments.iter().zip(&executed.block.outcomes)))
     .filter(|(entry, outcome)| **outcome == Outcome::Paid && entry.is_row())
     .map(|(row, _)| row)
+}
+
+/// An account's balance in a pass over rows from the last to the first.
+struct BalanceHistory {
+    /// Before the rows of the pass so far.
+    earliest: u64,
+    /// The highest before one of its debits.
+    peak: u64,
 }
 
 /// The money by which allowances are shared.
@@ -259,6 +267,7 @@ impl AllowanceUsage {
         blocks: &[ExecutedBlock],
         state: &StateReader,
     ) {
+        let mut creators = Vec::new();
         for row in iter_paid_rows(blocks) {
             if self.uncharged_accounts.is_empty() {
                 break;
@@ -266,13 +275,42 @@ impl AllowanceUsage {
             if row.get_credited_account().is_some_and(|key| self.uncharged_accounts.remove(key))
                 && ![row.sender, row.recipient].map(Some).contains(&money.issuer)
             {
-                let balance = state.get_account(&row.sender).0.saturating_add(row.amount);
-                let money_share = balance as f64 / money.total_balance as f64;
-                self.record_creation(allowances, row.sender, money_share);
+                creators.push(row.sender);
             }
+        }
+        // Admission charges by the balance before any of the sender's pending payments.
+        let balances = self.find_peak_balances(&creators, blocks, state);
+        for sender in creators {
+            let money_share = balances[&sender].peak as f64 / money.total_balance as f64;
+            self.record_creation(allowances, sender, money_share);
         }
         self.uncharged_accounts.clear();
         self.uncharged_accounts.shrink_to_fit();
+    }
+
+    /// The balances of `accounts` during `blocks`, which end in `state`.
+    fn find_peak_balances(
+        &self,
+        accounts: &[AccountKey],
+        blocks: &[ExecutedBlock],
+        state: &StateReader,
+    ) -> KeyedMap<AccountKey, BalanceHistory> {
+        let mut balances = KeyedMap::with_hasher(self.senders.hasher().clone());
+        for key in accounts {
+            let read_balance = || BalanceHistory { earliest: state.get_account(key).0, peak: 0 };
+            balances.entry(*key).or_insert_with(read_balance);
+        }
+        for row in iter_paid_rows(blocks).rev().take_while(|_| !accounts.is_empty()) {
+            if let Some(balance) = row.get_credited_account().and_then(|key| balances.get_mut(key))
+            {
+                balance.earliest = balance.earliest.saturating_sub(row.amount);
+            }
+            if let Some(balance) = row.get_debited_account().and_then(|key| balances.get_mut(key)) {
+                balance.earliest = balance.earliest.saturating_add(row.amount);
+                balance.peak = balance.peak.max(balance.earliest);
+            }
+        }
+        balances
     }
 
     /// Moves usage along the payments and rows of `blocks`, which end in `state`. It ends at the issuer.

@@ -1,6 +1,7 @@
 //! Transactions where they meet the pool's other mechanisms. Node 0 is the entry node.
 
 mod admission;
+mod allowances;
 mod authorization;
 mod batches;
 mod blocks;
