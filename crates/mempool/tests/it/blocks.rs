@@ -1,14 +1,13 @@
 //! Whether a block omits payments.
 
 use slotfin_ledger::ExecutedBlock;
-use slotfin_mempool::PoolInput;
-use slotfin_types::{Hash, Topic};
+use slotfin_types::Hash;
 
 use crate::fixture::{SLOT_MS, create_payment};
 use crate::network::TestNetwork;
 
 /// Imports `block` at node 1, and returns that node's verdict.
-fn omits_payments(network: &mut TestNetwork, block: &ExecutedBlock) -> bool {
+pub fn omits_payments(network: &mut TestNetwork, block: &ExecutedBlock) -> bool {
     let voter = &mut network.nodes[1];
     let executed = voter.ledger.import_block(block.block.clone()).unwrap();
     voter.port.omits_payments(network.now, &voter.ledger, &executed)
@@ -42,38 +41,6 @@ fn a_batch_that_less_than_a_quorum_holds_may_be_omitted() {
     network.advance_clock(SLOT_MS);
     let empty = build_empty_block(&network);
     assert!(!omits_payments(&mut network, &empty));
-}
-
-/// Node 0 proposes without the last of three batches, which all other reachable nodes hold.
-#[test]
-fn sampled_reports_of_a_bare_quorum_show_only_the_omission_of_most_payments() {
-    for (reachable_count, omitted_count, is_expected) in
-        [(28, 2, false), (28, 3, true), (34, 1, true)]
-    {
-        let mut network = TestNetwork::new(40, 1_000);
-        network.isolated_nodes = (reachable_count..40).collect();
-        for node in &network.nodes {
-            node.pass_input(0, PoolInput::ReachablePeers((0..reachable_count).collect()));
-        }
-        (2..4).for_each(|node| {
-            _ = network.submit_payment(node, create_payment(node as u64, 1, 5, 0))
-        });
-        network.advance_clock(500);
-        network.is_delivered =
-            Box::new(|packet, node| packet.topic != Topic::Payments || node.0 != 0);
-        network.nodes[4].submit_payments(
-            500,
-            (10..10 + omitted_count).map(|sender| create_payment(sender, 1, 5, 0)),
-        );
-        network.advance_clock(SLOT_MS);
-        let block = network.nodes[0].build_on_tip(1).0;
-        assert_eq!(block.ids.len(), 2);
-        assert_eq!(
-            omits_payments(&mut network, &block),
-            is_expected,
-            "{reachable_count} nodes, {omitted_count} omitted"
-        );
-    }
 }
 
 #[test]
