@@ -51,6 +51,8 @@ const MAX_CONCURRENT_STATUS_BATCHES: usize = 2;
 const TIP_TIMEOUT: Duration = Duration::from_secs(4);
 const STALENESS_POLL_PERIOD: Duration = Duration::from_millis(100);
 
+const STOPPING_MESSAGE: &str = "the node is stopping";
+
 pub(crate) type SharedState = Arc<ApiState>;
 
 pub(crate) struct ApiState {
@@ -127,7 +129,7 @@ impl ApiState {
     pub(crate) fn check_ready(&self) -> ApiResult<()> {
         let sync_state = self.status.borrow().sync_state;
         let message = match sync_state {
-            _ if *self.is_stopping.borrow() => "the node is stopping",
+            _ if *self.is_stopping.borrow() => STOPPING_MESSAGE,
             SyncState::Ready => return Ok(()),
             _ if self.is_follower => {
                 "sync_state is \"syncing\": the follower has yet to finalize a checkpoint within 2 \
@@ -256,6 +258,21 @@ impl ApiState {
             if !is_node_running {
                 return self.begin_shutdown();
             }
+        }
+    }
+
+    /// Refuses with 503 if the node stops while `work`, which has no effect, is waiting.
+    pub(crate) async fn cancel_at_shutdown<T>(
+        &self,
+        work: impl Future<Output = ApiResult<T>>,
+    ) -> ApiResult<T> {
+        let wait_for_shutdown = async {
+            _ = self.is_stopping.subscribe().wait_for(|is_stopping| *is_stopping).await;
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = wait_for_shutdown => Err(ApiError::new(ErrorCode::Syncing, STOPPING_MESSAGE.to_owned())),
         }
     }
 

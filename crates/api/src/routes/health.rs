@@ -91,7 +91,7 @@ pub(super) async fn get_stop_advice(
 ) -> ApiResult<Json<HealthResponse>> {
     let advice = match state.backend.is_loading() {
         true => state.check_ready(),
-        false => state.stop_checker.check_stop(&*state.backend).await,
+        false => state.cancel_at_shutdown(state.stop_checker.check_stop(&*state.backend)).await,
     };
     advice.map(|()| Json(HealthResponse { status: "may_stop" }))
 }

@@ -253,3 +253,27 @@ async fn remote_readers_of_a_member_share_a_quarter_of_its_measured_uplink() {
     server.node.state.lock().is_observer = true;
     read_body("192.0.2.1", "/v1/blocks/2").await;
 }
+
+#[tokio::test]
+async fn a_stopping_node_answers_an_upload_and_a_stop_check_with_503() {
+    let server = TestServer::with_config(ApiConfig {
+        body_timeout_ms: 600_000.try_into().unwrap(),
+        ..ApiConfig::default()
+    });
+    // The next check waits for the end of the slot, which has 12 s.
+    server.get("/health/stop").await;
+    let upload =
+        format!("POST /v1/payments/batch HTTP/1.1\r\ncontent-length: 20000\r\n\r\n{:10000}", "");
+    // The first answer shows that the node has read both requests.
+    let mut check =
+        send_bytes(&server, b"GET /health/live HTTP/1.1\r\n\r\nGET /health/stop HTTP/1.1\r\n\r\n")
+            .await;
+    check.read_u8().await.unwrap();
+    let upload = send_bytes(&server, upload.as_bytes()).await;
+    server.wait_for_metric("slotfin_http_buffered_body_bytes", 20_000).await;
+    drop(server);
+    for socket in [upload, check] {
+        let response = read_until_closed(socket).await;
+        assert!(response.contains("HTTP/1.1 503"), "{response}");
+    }
+}
