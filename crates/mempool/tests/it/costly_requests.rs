@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotfin_mempool::{
     Answer, ClientId, Pool, PoolInput, PoolOutput, PoolTask, PoolTime, Refusal, TaskClass,
+    Undecided,
 };
 use slotfin_types::{Payment, PaymentSignature};
 
@@ -110,4 +111,21 @@ fn a_request_that_is_verified_in_parts_has_its_results_in_order() {
         Vec::from_iter(results.map(|result| result.map(|admission| admission.id))),
         expected
     );
+}
+
+#[test]
+fn requests_that_no_thread_prepares_are_bounded_and_large_ones_give_way() {
+    let mut node = OneThreadNode::new();
+    let mut submit_payments = |id, count| {
+        let payments = vec![create_payment(0, 1, 1, id); count];
+        node.pass_input(PoolInput::Submit(id, ClientId(id), payments));
+        node.answers.remove(&id)
+    };
+    let answers = Vec::from_iter((0..40).map(|id| submit_payments(id, 4_096)));
+    assert!(answers[..32].iter().all(Option::is_none));
+    assert!(answers[32..].iter().all(|answer| *answer == Some(Err(Undecided::from_count(4_096)))));
+    assert_eq!(submit_payments(40, 1), None);
+    node.advance_clock(2_000);
+    node.pass_input(PoolInput::Submit(41, ClientId(41), vec![create_payment(1, 1, 1, 0); 100]));
+    assert_eq!(node.answers.get(&41), None, "the limit outlasts its requests");
 }
