@@ -16,7 +16,9 @@ use slotfin_types::{
     SignedChange, UnixMs, ValidatorEntry, hash_parts,
 };
 
-use crate::{cluster::Cluster, context::Context, host::Host, signatures::sign_change};
+use crate::{
+    cluster::Cluster, context::Context, host::Host, operators::Operators, signatures::sign_change,
+};
 
 /// Longer than any simulation, and than any injected clock skew.
 const CHANGE_LIFETIME_SLOTS: u64 = 100_000;
@@ -77,6 +79,19 @@ pub(crate) fn build_change(spec: &ChainSpec, planned: &PlannedChange, now: UnixM
     SignedChange { change, approvals, acceptances: Vec::new() }
 }
 
+/// An accepted change that gives half of the stake to a node that never starts.
+pub(crate) fn build_deferred_change(spec: &ChainSpec, now: UnixMs) -> SignedChange {
+    let mut change = build_change(spec, &PlannedChange::default(), now).change;
+    let (node, stake) = (NodeIndex(spec.set.nodes.len() as u32), spec.membership.total_stake().0);
+    change.nodes.push(build_update(node, Epoch(u32::MAX), [stake].into_iter()));
+    let (id, members) = (change.compute_id(), || spec.set.iter_members().map(|(node, _)| node));
+    let approvals = members().map(|node| sign_change(node, Change::compute_approval_digest(&id)));
+    let acceptances = members()
+        .chain([node])
+        .map(|node| sign_change(node, Change::compute_acceptance_digest(&id)));
+    SignedChange { change, approvals: approvals.collect(), acceptances: acceptances.collect() }
+}
+
 fn has_finalized_in(host: &Host, epoch: Epoch) -> bool {
     host.get_running_process()
         .is_some_and(|process| process.replica.get_status().finalized.round.to_epoch() >= epoch)
@@ -121,6 +136,7 @@ pub(crate) struct ChangeDriver {
     /// The change that ends the latest epoch.
     signed: Option<Arc<SignedChange>>,
     submission_count: usize,
+    operators: Option<Operators>,
 }
 
 impl ChangeDriver {
@@ -133,6 +149,7 @@ impl ChangeDriver {
             unrefused_changes: unrefused_changes.into(),
             signed: None,
             submission_count: 0,
+            operators: context.options.has_operators.then(|| Operators::new(context.scenario.seed)),
         })
     }
 
@@ -148,6 +165,11 @@ impl ChangeDriver {
         Some(Violation::new(Check::Run, format!("change[{}] {outcome}", change.index)))
     }
 
+    /// A loss of the quorum that a guard should have prevented.
+    pub fn take_guard_violation(&mut self) -> Option<Violation> {
+        self.operators.as_mut()?.violation.take()
+    }
+
     pub fn run_step(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
         self.submit_refusable_changes(cluster)?;
         if self.planned_changes.is_empty() {
@@ -156,6 +178,7 @@ impl ChangeDriver {
         self.observe_epochs(cluster);
         self.stop_leaving_nodes(cluster);
         record_unsupported_exits(cluster);
+        self.operators.iter_mut().for_each(|operators| operators.run_step(cluster));
         let index = self.count_completed(cluster);
         let is_due = (self.planned_changes.get(index))
             .is_some_and(|change| cluster.now >= self.start_ms + change.at_ms);
@@ -163,6 +186,14 @@ impl ChangeDriver {
             return Ok(());
         }
         let planned = &self.planned_changes[index];
+        if let Some(operators) = &mut self.operators
+            && let Some(deferred) = operators.poll_deferred_change(cluster, planned)
+        {
+            return match self.submit_change(cluster, deferred) {
+                Err(ChangeRefusal::NotViable(_)) => Ok(()),
+                result => result.context("cannot submit the deferred change"),
+            };
+        }
         let signed = self.signed.get_or_insert_with(|| {
             tracing::warn!(?planned, "change {index} starts");
             cluster.set_absent(&planned.added_nodes, false);
@@ -181,13 +212,24 @@ impl ChangeDriver {
             let (next_set, signed) =
                 (signed.change.compute_next_set(&cluster.spec)?, Arc::make_mut(signed));
             let digest = Change::compute_acceptance_digest(&signed.change.compute_id());
-            let ready_nodes = next_set.iter_members().map(|(node, _)| node).filter(is_ready);
+            let ready_nodes =
+                next_set.iter_members().map(|(node, _)| node).filter(is_ready).filter(|node| {
+                    !self
+                        .operators
+                        .as_ref()
+                        .is_some_and(|operators| operators.lacks_next_keys(*node))
+                });
             signed.acceptances = ready_nodes.map(|node| sign_change(node, digest)).collect();
             if signed.check_accepting_stake(&next_set).is_err() {
                 signed.acceptances.clear();
             }
         }
         let signed = signed.clone();
+        if let Some(operators) = self.operators.as_mut().filter(|_| !signed.acceptances.is_empty())
+            && !operators.poll_submission(cluster, &signed)
+        {
+            return Ok(());
+        }
         self.submit_change(cluster, signed)
             .with_context(|| format!("cannot submit change[{index}]"))
     }
@@ -242,7 +284,11 @@ impl ChangeDriver {
             let node_stakes =
                 self.planned_changes[cluster.spec.epoch.0 as usize].node_stakes.clone();
             cluster.epochs.push(EpochSpan { span: cluster.now..UnixMs::MAX, node_stakes });
-            (cluster.spec, self.signed) = (spec, None);
+            let previous = std::mem::replace(&mut cluster.spec, spec);
+            self.signed = None;
+            if let Some(operators) = &mut self.operators {
+                operators.handle_handover(cluster, &previous.membership);
+            }
         }
         if let [.., previous, _] = &mut cluster.epochs[..]
             && cluster.hosts.iter().any(|host| has_finalized_in(host, cluster.spec.epoch))

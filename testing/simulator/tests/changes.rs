@@ -94,6 +94,20 @@ fn random_changes_under_random_faults_keep_every_promise() {
 }
 
 #[test]
+fn no_guard_lets_replacements_missing_keys_or_checked_stops_cost_a_quorum() {
+    let options = Options { has_operators: true, ..Options::default() };
+    (0..24).into_par_iter().for_each(|seed| {
+        let text = format!(
+            "name = 'operators'\nseed = {seed}\nduration_s = 60\nload = [{{ tps = 2 }}]\n\
+             network = {{ nodes = 4, validators = 4, wallets = 100 }}\n\
+             change = [{{ at_s = 0, rotate_keys = 'nodes:3' }}, {{ at_s = 0, remove = 'nodes:2,3' }}]"
+        );
+        let report = simulate_scenario(&Scenario::from_toml(&text).unwrap(), &options).unwrap();
+        assert!(report.summary.passed, "seed {seed}: {:?}", report.summary.violations);
+    });
+}
+
+#[test]
 fn a_set_that_cannot_justify_a_slot_is_refused_and_a_later_change_takes_effect() {
     let oversized = "add_nodes = 1, validators_per_node = 32768, expect_refused = true";
     let changes = format!(
