@@ -59,17 +59,10 @@ impl NextQuorum {
         self.membership.is_node_quorum(&nodes.intersection(&self.voters))
     }
 
-    /// Whether `node`, which reaches `peers`, must defer the change: they are a quorum of `current`
-    /// only. A node without either quorum would judge the next set by its own isolation.
-    pub fn requires_deferral(
-        &self,
-        current: &Membership,
-        node: NodeIndex,
-        peers: impl Iterator<Item = usize>,
-    ) -> bool {
+    /// Whether `node` and the `peers` that it reaches are no quorum of the next set. That holds for a
+    /// node without a current quorum too: its block could be finalized once that quorum returns.
+    pub fn requires_deferral(&self, node: NodeIndex, peers: impl Iterator<Item = usize>) -> bool {
         let nodes = peers.chain([node.to_usize()]);
-        let node_count = current.node_count().max(self.membership.node_count());
-        let nodes = nodes.filter(|index| *index < node_count).collect();
-        current.is_node_quorum(&nodes) && !self.is_met_by(&nodes)
+        !self.is_met_by(&nodes.filter(|index| self.voters.contains(*index)).collect())
     }
 }

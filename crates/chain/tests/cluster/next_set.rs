@@ -44,6 +44,15 @@ fn a_proposer_holds_a_change_back_while_the_next_set_has_no_reachable_quorum() {
     assert_eq!(submit_change(&mut cluster, change), Epoch(1));
 }
 
+/// The block of a node without a quorum can be finalized when the others return.
+#[test]
+fn a_proposer_without_a_current_quorum_holds_a_change_back_too() {
+    let mut cluster = Cluster::new(1, 4);
+    let change = Change { removed_nodes: vec![NodeIndex(1), NodeIndex(2)], ..Change::default() };
+    cluster.send_command(0, ChainCommand::SetReachablePeers((1..2).collect()));
+    assert_eq!(submit_change(&mut cluster, change), Epoch(0));
+}
+
 /// Node 3 has accepted, and has then lost its disk.
 #[test]
 fn a_proposer_holds_a_change_back_while_a_needed_node_reports_that_it_cannot_sign() {

@@ -30,9 +30,10 @@ impl ChangeDeferral {
 impl Pool {
     /// Follows a change of the reachable peers or of the next set.
     pub(super) fn update_deferral(&mut self) {
-        let is_required = self.replication.get_next_quorum().is_some_and(|quorum| {
-            quorum.requires_deferral(&self.spec.membership, self.node, self.routes.peers().iter())
-        });
+        let is_required = self
+            .replication
+            .get_next_quorum()
+            .is_some_and(|quorum| quorum.requires_deferral(self.node, self.routes.peers().iter()));
         let start_slot = self.deferral.start_slot.unwrap_or(self.slot);
         self.deferral.start_slot = is_required.then_some(start_slot);
     }
