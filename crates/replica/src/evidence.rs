@@ -2,12 +2,12 @@
 
 use slotfin_consensus::Tally;
 use slotfin_types::{
-    Bitfield, Membership, PartialCertificate, SignedProposal, ValidatorIndex, Verified,
+    Bitfield, Membership, NodeIndex, PartialCertificate, SignedProposal, ValidatorIndex, Verified,
 };
 
 use crate::Equivocation;
 
-/// At most one case of each kind for each node.
+/// At most one case of each kind for each node and set of keys.
 #[derive(Default)]
 pub(crate) struct EvidenceLog {
     equivocations: Vec<Equivocation>,
@@ -35,6 +35,11 @@ impl EvidenceLog {
             let partials = [other.clone(), PartialCertificate::clone(partial)];
             self.equivocations.push(Equivocation::Votes(Box::new(partials)));
         }
+    }
+
+    /// Lets the next double vote of `node`, which has new keys, be recorded too.
+    pub fn forget_double_voter(&mut self, node: NodeIndex) {
+        self.double_voters.remove(node.to_usize());
     }
 
     /// Records two verified `proposals` of one node for one slot. The caller bans that node, and

@@ -50,6 +50,32 @@ fn a_ban_ends_with_its_proposal_key() {
     assert_eq!(saved_bans, Some([false, true]));
 }
 
+#[test]
+fn a_double_vote_is_recorded_again_once_its_node_has_new_keys() {
+    for (is_rotated, expected_count) in [(true, 2), (false, 1)] {
+        let mut harness = Harness::new(3);
+        let pass_double_vote = |harness: &mut Harness, epoch: Epoch| {
+            for byte in [1, 2] {
+                let target =
+                    Checkpoint { round: epoch.get_vote_round(SLOT), root: Hash([byte; 32]) };
+                harness.replica.count_partial(Verified::assume_verified(PartialCertificate {
+                    vote: Vote { source: harness.replica.context.spec().anchor, target },
+                    signers: (0..1).collect(),
+                    signatures: Signatures::Raw(vec![BlsSignature::default()]),
+                }));
+            }
+        };
+        harness.run_until(SLOT_START_MS);
+        pass_double_vote(&mut harness, Epoch(0));
+        let mut spec = ChainSpec::clone(harness.replica.context.spec());
+        (spec.epoch, spec.anchor.round) = (Epoch(1), Epoch(1).to_anchor_round());
+        spec.set.validators[0].public_key.0[20] ^= u8::from(is_rotated);
+        harness.pass_input(ReplicaInput::Chain(ChainEvent::EpochStarted(spec.into())));
+        pass_double_vote(&mut harness, Epoch(1));
+        assert_eq!(harness.replica.get_equivocations().len(), expected_count);
+    }
+}
+
 /// The last-ranked replica with the proposals of `ranks`, 100 ms before the merge deadline of a slot
 /// in which half of the stake needed a second step.
 fn contest_slot(ranks: &[usize]) -> Harness {
