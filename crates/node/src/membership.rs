@@ -16,7 +16,7 @@ use slotfin_types::{
     text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
 
-use crate::{NodeConfig, signals::prepare_signals_for_exec};
+use crate::{NodeConfig, own_checkpoint::OwnCheckpoint, signals::prepare_signals_for_exec};
 
 /// Who a process is. A process keeps one index.
 #[derive(Clone)]
@@ -25,14 +25,17 @@ pub(crate) struct LocalNode {
     pub keys: Arc<KeyRing>,
     pub node: NodeIndex,
     directory: DataDirectory,
+    own_checkpoint: OwnCheckpoint,
+}
+
+pub(crate) fn read_handovers(path: &Path) -> anyhow::Result<Vec<Handover>> {
+    Ok(serde_json::from_str(&read_text_file(path, MAX_JSON_FILE_BYTES)?)?)
 }
 
 /// Extends the epoch 0 of `spec` by the trusted checkpoint at `path`: a JSON array of handovers.
 pub fn read_checkpoint(spec: Arc<ChainSpec>, path: &Path) -> anyhow::Result<ValidatorSets> {
-    let handovers: Vec<Handover> =
-        serde_json::from_str(&read_text_file(path, MAX_JSON_FILE_BYTES)?)?;
     let sets = ValidatorSets::from(spec);
-    for (index, handover) in handovers.into_iter().enumerate() {
+    for (index, handover) in read_handovers(path)?.into_iter().enumerate() {
         let next = sets.get_latest().apply_handover(Arc::new(handover));
         sets.append_spec(Arc::new(next.with_context(|| format!("handover {index} is invalid"))?));
     }
@@ -113,6 +116,7 @@ impl LocalNode {
         let keys = Arc::new(KeyRing::new(secrets.clone()));
         held_secrets[1..].iter().for_each(|next_secrets| keys.add_secrets(next_secrets.clone()));
         let sets = load_sets(spec, config.checkpoint_file.as_deref(), directory)?;
+        let own_checkpoint = OwnCheckpoint::open(config, &sets, directory)?;
         let (latest, identities) = (sets.get_latest(), list_identities(&keys));
         let member = identities.iter().find_map(|identity| latest.set.find_node(identity));
         if let Some(node) = member.filter(|node| !keys.holds_keys(&latest.set, *node)) {
@@ -143,7 +147,7 @@ impl LocalNode {
         } else if node == NodeIndex::OBSERVER {
             directory.bind_to_node(None)?;
         }
-        let local = Self { sets, keys, node, directory: directory.clone() };
+        let local = Self { sets, keys, node, directory: directory.clone(), own_checkpoint };
         local.bind_directory()?;
         Ok(local)
     }
@@ -151,7 +155,7 @@ impl LocalNode {
     /// Records the index as the directory's owner once a validator set has assigned it: a replacement
     /// of the pending change can shift it until then.
     fn bind_directory(&self) -> anyhow::Result<()> {
-        let Self { sets, keys, node, directory } = self;
+        let Self { sets, keys, node, directory, .. } = self;
         if *node == NodeIndex::OBSERVER {
             return Ok(());
         }
@@ -173,6 +177,7 @@ impl LocalNode {
     /// Applies a new pending change or epoch. If the node's index differs now, the program starts
     /// over, and reads the index from the saved change or handover.
     pub fn apply_membership(&self) -> anyhow::Result<()> {
+        self.own_checkpoint.request_update();
         // A reload may have added the next keys, and the next start may have only those.
         self.directory.bind_to_identities(list_identities(&self.keys), &self.sets)?;
         let node = find_index(&self.sets, &self.keys, &self.directory)?;

@@ -340,6 +340,19 @@ fn the_documented_steps_replace_a_deferred_change() {
     assert_eq!(nodes[0].send_request("/v1/validators", None)["current_set"]["total_stake"], "100");
 }
 
+#[test]
+fn a_node_that_loses_its_data_dir_still_knows_that_the_first_keys_are_retired() {
+    let network = create_network(2);
+    edit_config(&network, 1, |config| config["audit_log"] = json!("audit.jsonl"));
+    let nodes = network.start_ready_nodes(2);
+    finalize_change(&network, &nodes[0], "--stake 1=2");
+    wait_until(|| network.get_path("audit.checkpoint.json").exists());
+    drop(nodes);
+    edit_config(&network, 1, |config| config["data_dir"] = json!("new-data"));
+    let node = network.start_node(1);
+    assert_eq!(wait_for_value(|| get_status(&node)["epoch"].as_u64()), 1);
+}
+
 /// No list names a joiner, or the new address of the one that replaces its keys.
 #[test]
 fn joining_and_rotated_nodes_connect_by_their_records() {

@@ -77,10 +77,14 @@ fn backfill_stores_no_proof_by_the_keys_of_another_epoch() {
 
 /// Node 1 continues epoch 0 with its retired keys. Node 2 has an empty disk and no trusted checkpoint.
 #[test]
-fn outside_the_fault_model_retired_keys_forge_history_for_a_node_without_a_checkpoint() {
+#[should_panic(expected = "the node has finalized a block of retired keys")]
+fn known_issue_retired_keys_forge_no_history_for_a_node_without_a_checkpoint() {
     let mut cluster = Cluster::new(1, 3);
     cluster.nodes[0].partition = 1;
     cluster.finalize_change(Vec::new());
     let forged = cluster.finalize_slot(1, 1);
-    assert!(cluster.nodes[2].has_finalized(forged));
+    assert!(
+        !cluster.nodes[2].has_finalized(forged),
+        "the node has finalized a block of retired keys"
+    );
 }
