@@ -22,7 +22,10 @@ import type { Wallet } from "./wallet.js";
 /** The source of a lane writer's signatures: keys, or a `Draft`. */
 export interface LaneSigner {
   readonly sender: Hex;
-  /** A transaction with a non-empty prefix of `operations`, which expires at or after `minExpirySlot`. */
+  /**
+   * A transaction with a non-empty prefix of `operations`, which expires at or after `minExpirySlot`,
+   * 15 slots from now, or else as late as the signer can.
+   */
   signPrefix(
     chainId: Hex,
     minExpirySlot: number,

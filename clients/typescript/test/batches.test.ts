@@ -11,7 +11,7 @@ test("an invalid payment does not fail the others of its request", async (contex
   const url = await startNode(context, async (request, response) => {
     const payments = (await json(request)) as unknown[];
     bodies.push(payments);
-    response.end(JSON.stringify(payments.map(() => ({ status: "pending" }))));
+    response.end(JSON.stringify(payments.map(() => ({ id: signed.id, status: "pending" }))));
   });
   const client = new Client([url], { ...OPTIONS, retryTimeoutMs: 0, requestTimeoutMs: 60_000 });
   const longText = "\u00e9".repeat(600);

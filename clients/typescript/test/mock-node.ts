@@ -46,7 +46,8 @@ export async function createClient(context: TestContext, ...handlers: RequestLis
 }
 
 export function sendStatus(response: ServerResponse, status: string) {
-  response.end(JSON.stringify({ id: signed.id, status }));
+  const id = /[0-9a-f]{64}/.exec(`${response.req.url}`)?.[0] ?? signed.id;
+  response.end(JSON.stringify({ id, status }));
 }
 
 /** Sends `prefix`, and then 50 spaces a second without end. */

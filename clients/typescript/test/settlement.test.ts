@@ -73,7 +73,7 @@ test("many payments share few requests and keep their own results", async (conte
         return { id: item, status: index % 2 ? "pending" : "finalized" };
       return item.amount === "7"
         ? { error: { code: "insufficient_funds" } }
-        : { status: "pending" };
+        : { id: computeId(encodeMessage(OPTIONS.chainId, item)), status: "pending" };
     });
     if (Array.isArray(body)) response.end(JSON.stringify(answers));
     else response.writeHead(body.amount === "7" ? 422 : 202).end(JSON.stringify(answers[0]));

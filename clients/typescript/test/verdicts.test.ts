@@ -110,7 +110,7 @@ test("the expiry slot follows the clock of a healthy node", async (context) => {
 
 test("each payment of an undecided batch gets its own result", async (context) => {
   const results = [
-    { status: "pending" },
+    { id: signed.id, status: "pending" },
     null,
     { error: { code: "insufficient_funds", message: "" } },
   ];
@@ -146,6 +146,16 @@ test("equal transfers of separate calls are separate payments", async (context) 
     client.signTransaction(wallet, [{ type: "transfer", ...transfer }]),
   ]);
   assert.equal(new Set((await Promise.all(calls)).map((signed) => signed?.id)).size, 6);
+});
+
+test("the status of another payment is not taken for this one's", async (context) => {
+  const urls = [
+    { id: "00".repeat(32), status: "finalized" },
+    { id: signed.id, status: "declined" },
+  ].map((answer) => startNode(context, (_, response) => response.end(JSON.stringify(answer))));
+  const nodes = await Promise.all(urls);
+  assert.equal((await createClient(...nodes).submitPayment(signed)).status, "declined");
+  assert.equal((await createClient(...nodes).getPaymentStatus(signed.id)).status, "declined");
 });
 
 test("a cursor whose height is no integer is refused", async (context) => {

@@ -13,8 +13,11 @@ const LONG_TIMEOUTS = { stallTimeoutMs: 600_000, requestTimeoutMs: 600_000 };
 
 /** Answers after the request's `wait_ms`, if that ends within the test. */
 function endShortWait(request: IncomingMessage, response: ServerResponse, body: string): void {
-  const [waitMs, item] = [Number(request.url?.split("wait_ms=")[1]), { status: "pending" }];
-  const answer = body ? JSON.parse(body).map(() => item) : item;
+  const waitMs = Number(request.url?.split("wait_ms=")[1]);
+  const createItem = (id?: string) => ({ id, status: "pending" });
+  const answer = body
+    ? JSON.parse(body).map(createItem)
+    : createItem(/[0-9a-f]{64}/.exec(`${request.url}`)?.[0]);
   if (waitMs < TIMEOUT.timeout) setTimeout(() => response.end(JSON.stringify(answer)), waitMs);
 }
 

@@ -27,6 +27,16 @@ pub fn normalize_url(text: &str) -> Result<String, ClientError> {
     if url.query().or(url.fragment()).is_some() || url.path().contains('@') {
         return Err(create_error("?, # or @ after the host"));
     }
+    // The HTTP client would leave such credentials in the URL, which it logs.
+    let credentials = format!("{}{}", url.username(), url.password().unwrap_or_default());
+    let decoded: Vec<(String, String)> =
+        serde_urlencoded::from_str(&credentials).unwrap_or_default();
+    if decoded
+        .iter()
+        .any(|(start, end)| (start.clone() + end).contains(char::REPLACEMENT_CHARACTER))
+    {
+        return Err(create_error("the credentials are not UTF-8"));
+    }
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 

@@ -72,7 +72,9 @@ fn create_refusal(code: ErrorCode) -> (StatusCode, Json<Value>) {
 
 /// Refuses each submission with `code`, and answers each lookup with `status`.
 fn mock_refusal(code: ErrorCode, status: PaymentStatus) -> Router {
-    let response = Json(PaymentResponse::without_block(PaymentId::default(), status));
+    let response = async move |axum::extract::Path(id): axum::extract::Path<PaymentId>| {
+        Json(PaymentResponse::without_block(id, status))
+    };
     Router::new().fallback(create_refusal(code)).route("/v1/payments/{id}", get(response))
 }
 
@@ -206,7 +208,8 @@ async fn each_payment_of_an_undecided_batch_gets_its_own_result() {
         assert_undecided(second);
         first
     };
-    let pending = PaymentResponse::without_block(PaymentId::default(), PaymentStatus::Pending);
+    let pending =
+        PaymentResponse::without_block(create_payment(CHAIN_ID, 1).id, PaymentStatus::Pending);
     assert_eq!(submit_pair(json!(pending)).await, Ok(pending));
     let refused = submit_pair(create_refusal(ErrorCode::InsufficientFunds).1.0).await;
     assert!(matches!(refused, Err(SubmitError::NotAccepted(_))), "{refused:?}");

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fs::File,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -83,6 +84,7 @@ pub fn run(action: Action) -> anyhow::Result<ExitCode> {
     match action {
         Action::Show(args) => args.output.report_error(update_draft(&args, |_| Ok(()))),
         Action::Sign(SignArgs { draft: args, key_file, devnet_wallet }) => {
+            let _lock = lock_parent_directory(&args.file);
             args.output.report_error(update_draft(&args, |draft| {
                 draft.add_signatures(&load_wallet(key_file.as_ref(), devnet_wallet)?)?;
                 write_draft(&args.file, draft)
@@ -94,6 +96,13 @@ pub fn run(action: Action) -> anyhow::Result<ExitCode> {
             args.settlement.report_error(result)
         }
     }
+}
+
+/// Keeps concurrent updates of a draft from losing signatures. An update replaces the file, so the lock
+/// is on its directory. `None` if the file does not exist, or its file system has no locks.
+fn lock_parent_directory(path: &Path) -> Option<File> {
+    let directory = File::open(path.canonicalize().ok()?.parent()?).ok()?;
+    directory.lock().ok().map(|()| directory)
 }
 
 /// Verifies the signatures of each file, and merges them.
@@ -189,6 +198,7 @@ pub fn print_draft(
 }
 
 fn merge_drafts(args: &MergeArgs) -> anyhow::Result<ExitCode> {
+    let _lock = lock_parent_directory(&args.output_file);
     let draft = read_drafts(&args.files)?;
     write_draft(&args.output_file, &draft)?;
     let value = json!({ "is_complete": draft.find_complete_subset().is_some() });

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use serde_json::{Value, json};
 use slotfin_client::{LanePosition, WalletKey};
 use slotfin_types::{
-    Hash, Height, Outcome, PaymentId, Slot,
+    Hash, Height, Outcome, Slot,
     api::{LaneResponse, PaymentResponse, PaymentStatus},
 };
 
@@ -121,9 +121,12 @@ fn list_flags() -> Vec<Flag> {
 }
 
 /// Declines each submission, so that all commands see the same chain.
-async fn answer_request(request: Request) -> Answer {
+async fn answer_request(request: Request, chain_id: Hash) -> Answer {
     let path = request.uri.path();
-    let pending = PaymentResponse::without_block(PaymentId::default(), PaymentStatus::Pending);
+    let pending = PaymentResponse::without_block(
+        request.find_id(&chain_id).unwrap_or_default(),
+        PaymentStatus::Pending,
+    );
     let body = match path.trim_start_matches("/v1/payments/").parse() {
         Ok(id) if request.uri.query().is_some_and(|query| query.contains("wait_ms")) => {
             let outcome = Outcome::Unauthorized;
@@ -155,14 +158,14 @@ impl CommandRunner {
         network.write_file("other-genesis.json", &genesis.to_string());
         WalletKey::derive_devnet(0).write_file(&network.resolve_path("key.json")).unwrap();
         let requests = Arc::new(Mutex::new(HashMap::<_, String>::new()));
-        let log = requests.clone();
+        let (log, chain_id) = (requests.clone(), network.get_chain_id());
         let proxy = Proxy::start(&network.api_address, async move |mut request: Request| {
             let uri = request.uri.to_string();
             let (case, route) = uri.split_at(uri.find("/v1/").unwrap());
             *log.lock().unwrap().entry(case[1..].into()).or_default() +=
                 &format!("{route} {}\n", request.body);
             request.uri = route.parse().unwrap();
-            answer_request(request).await
+            answer_request(request, chain_id).await
         });
         Self { network, proxy, requests }
     }

@@ -81,14 +81,14 @@ fn start_mock_node(
     has_answered: Arc<AtomicBool>,
     is_late: bool,
 ) -> Proxy {
-    let mut node_status = network.fetch_route("/v1/status");
+    let (mut node_status, chain_id) = (network.fetch_route("/v1/status"), network.get_chain_id());
     node_status["finalized"]["checkpoint_slot"] = node_status["current_slot"].clone();
     (node_status["is_stale"], node_status["diagnosis"]) = (json!(false), json!(null));
     Proxy::start(&network.api_address, async move |request: Request| {
         while is_late && !has_answered.load(Ordering::Relaxed) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        let id = request.uri.path().trim_start_matches("/v1/payments/").parse();
+        let id = request.find_id(&chain_id);
         let body = match request.uri.path() {
             "/v1/status" => return (StatusCode::OK, node_status.to_string()),
             path if path.contains("/lanes/") => json!(lane),

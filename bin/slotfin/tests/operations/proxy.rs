@@ -4,8 +4,8 @@ use axum::{
     Router,
     http::{Method, StatusCode, Uri},
 };
-use serde_json::{Value, json};
-use slotfin_types::api::ErrorCode;
+use serde_json::{Value, from_str, json};
+use slotfin_types::{Hash, Payment, PaymentId, SignedTransaction, api::ErrorCode};
 use tokio::runtime::Runtime;
 
 pub type Answer = (StatusCode, String);
@@ -21,6 +21,18 @@ impl Request {
     pub fn is_submission(&self) -> bool {
         self.method == Method::POST
             && matches!(self.uri.path(), "/v1/payments" | "/v1/payments/batch" | "/v1/transactions")
+    }
+
+    /// The id of the payment or the first transaction that this request submits or asks about.
+    pub fn find_id(&self, chain_id: &Hash) -> Option<PaymentId> {
+        match self.uri.path() {
+            "/v1/payments" => Some(from_str::<Payment>(&self.body).ok()?.compute_id(chain_id)),
+            "/v1/transactions" => {
+                let transactions: Vec<SignedTransaction> = from_str(&self.body).ok()?;
+                Some(transactions.first()?.transaction.compute_id(chain_id))
+            }
+            path => path.strip_prefix("/v1/payments/")?.parse().ok(),
+        }
     }
 
     pub async fn forward_to_node(self) -> Answer {

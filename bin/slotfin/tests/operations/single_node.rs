@@ -6,6 +6,7 @@ use serde_json::Value;
 use slotfin_client::WalletKey;
 use slotfin_crypto::DEVNET_WALLET_BALANCE;
 use slotfin_testkit::{ReservedPort, reserve_ports};
+use slotfin_types::Hash;
 
 use crate::{
     network::RETRY_FLAG,
@@ -50,6 +51,10 @@ impl SingleNode {
     /// Null without an answer.
     pub fn fetch_route(&self, route: &str) -> Value {
         fetch_json(&format!("http://{}{route}", self.api_address), None).unwrap_or_default()
+    }
+
+    pub fn get_chain_id(&self) -> Hash {
+        serde_json::from_value(self.fetch_route("/v1/status")["chain_id"].take()).unwrap()
     }
 
     pub fn resolve_path(&self, name: &str) -> PathBuf {

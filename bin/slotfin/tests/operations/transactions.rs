@@ -276,3 +276,32 @@ fn a_draft_is_submitted_without_the_signature_of_a_replaced_key() {
     network.expect_success("draft submit pay.json @node");
     assert_eq!(network.get_balance(20), 5);
 }
+
+#[test]
+fn a_paid_split_takes_no_further_part() {
+    let network = &SingleNode::start("");
+    let command = "pay --devnet-wallet 0 --name order --split @20=900 @node";
+    network.expect_success(command);
+    network.expect_output(&format!("{command} --split @21=100 --json"), 1, "lane_mismatch");
+    assert_eq!(network.get_balance(21), 0);
+}
+
+#[test]
+fn concurrent_signers_of_one_draft_lose_no_signature() {
+    let network = &SingleNode::start("");
+    network.expect_success(
+        "set-signers @21 @22 @23 @24 --threshold 4 --from @0 --name share --draft keys.json @node",
+    );
+    std::thread::scope(|scope| {
+        for index in [0, 21, 22, 23, 24] {
+            let command =
+                format!("draft sign keys.json --genesis genesis.json --devnet-wallet {index}");
+            scope.spawn(move || network.expect_success(&command));
+        }
+    });
+    network.expect_output(
+        "draft show keys.json --genesis genesis.json",
+        0,
+        "the draft is complete",
+    );
+}

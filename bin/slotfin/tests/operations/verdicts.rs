@@ -38,6 +38,9 @@ fn a_failed_output_neither_aborts_a_payment_nor_denies_it() {
     assert!(code == Some(3) && text.contains("finalized at height"), "{code:?}: {text}");
     let (code, text) = run_command(network.build_command(&command).stderr(open_full_device()));
     assert!(code == Some(0) && text.contains("finalized at height"), "{code:?}: {text}");
+    let command = format!("status 00000001{:056} @north {RETRY_FLAG} --json", 7);
+    let (code, text) = run_command(network.build_command(&command).stdout(open_full_device()));
+    assert_eq!(code, Some(3), "{text}");
 }
 
 #[test]
@@ -135,7 +138,9 @@ fn a_mistyped_id_or_one_of_another_chain_is_not_reported_as_expired() {
         (Hash::default(), u32::MAX, 3, "check --node"),
     ] {
         let signed = SignedPayment::new(&chain_id, Payment { expiry_slot, ..Payment::default() });
-        network.write_file("payments.jsonl", &serde_json::to_string(&signed).unwrap());
+        // A corrupt line hides no later one.
+        let records = [&b"\xff\n"[..], &serde_json::to_vec(&signed).unwrap()].concat();
+        std::fs::write(network.get_directory().join("payments.jsonl"), records).unwrap();
         let command = format!("status {} --state-dir . @north {RETRY_FLAG}", signed.id);
         network.expect_output(&command, expected_code, expected_text);
     }

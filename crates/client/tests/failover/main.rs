@@ -80,12 +80,17 @@ async fn sign_vector(client: &Client) -> SignedPayment {
     client.sign_payment(&wallet, recipient, 1250, Reference([0x22; 16])).await.unwrap()
 }
 
-fn create_response(status: PaymentStatus) -> Json<PaymentResponse> {
-    Json(PaymentResponse::without_block(PaymentId::default(), status))
+/// The answer to a request that submits one payment, or asks about one.
+fn create_response(uri: &Uri, body: &str, status: PaymentStatus) -> Json<PaymentResponse> {
+    let id = match serde_json::from_str::<Payment>(body) {
+        Ok(payment) => payment.compute_id(&CHAIN_ID),
+        Err(_) => uri.path().trim_start_matches("/v1/payments/").parse().unwrap(),
+    };
+    Json(PaymentResponse::without_block(id, status))
 }
 
 fn mock_status(status: PaymentStatus) -> Router {
-    Router::new().fallback(create_response(status))
+    Router::new().fallback(async move |uri: Uri, body: String| create_response(&uri, &body, status))
 }
 
 fn mock_refusal(code: ErrorCode) -> Router {
@@ -95,16 +100,16 @@ fn mock_refusal(code: ErrorCode) -> Router {
 
 /// Answers `unknown` until it has received a payment, and `finalized` afterwards.
 fn mock_healthy_node(received: Arc<Mutex<Vec<Payment>>>) -> Router {
-    Router::new().fallback(move |method: Method, body: String| async move {
+    Router::new().fallback(move |method: Method, uri: Uri, body: String| async move {
         let mut received = received.lock().unwrap();
         if method == Method::POST {
             received.push(serde_json::from_str(&body).unwrap());
         }
-        create_response(if received.is_empty() {
-            PaymentStatus::Unknown
-        } else {
-            PaymentStatus::Finalized
-        })
+        create_response(
+            &uri,
+            &body,
+            if received.is_empty() { PaymentStatus::Unknown } else { PaymentStatus::Finalized },
+        )
     })
 }
 
@@ -216,7 +221,8 @@ fn invalid_urls_are_refused() {
 /// Refuses submissions with `code`, and answers the n-th status request with `statuses[n]`.
 fn mock_refusal_with_statuses(code: ErrorCode, statuses: Vec<PaymentStatus>) -> Router {
     let statuses = Arc::new(Mutex::new(statuses.into_iter()));
-    let get_status = async move || create_response(statuses.lock().unwrap().next().unwrap());
+    let get_status =
+        async move |uri: Uri| create_response(&uri, "", statuses.lock().unwrap().next().unwrap());
     mock_refusal(code).route("/v1/payments/{id}", get(get_status))
 }
 
@@ -323,6 +329,10 @@ async fn a_password_is_sent_and_never_printed() {
 
 #[test]
 fn credentials_need_an_explicit_scheme() {
+    for url in ["http://u%ff:secret@127.0.0.1:1", "http://user:secret%ff@127.0.0.1:1"] {
+        let message = Client::new([url], ClientOptions::default()).unwrap_err().to_string();
+        assert!(message.contains("not UTF-8") && !message.contains("secret"), "{message}");
+    }
     for url in ["user:secret@127.0.0.1:1", " secret@127.0.0.1:1"] {
         let message = Client::new([url], ClientOptions::default()).unwrap_err().to_string();
         assert!(message.contains("without a scheme") && !message.contains("secret"), "{message}");
@@ -359,6 +369,20 @@ async fn known_issue_equal_transfers_of_two_clients_are_one_payment() {
     let first = sign_vector(&start_nodes([Router::new()]).await).await;
     let second = sign_vector(&start_nodes([Router::new()]).await).await;
     assert_ne!(first.id, second.id, "two clients have signed one payment");
+}
+
+#[tokio::test]
+async fn the_status_of_another_payment_is_not_taken_for_this_one() {
+    let signed = sign_vector(&start_nodes([Router::new()]).await).await;
+    let answers =
+        [(PaymentId::default(), PaymentStatus::Finalized), (signed.id, PaymentStatus::Declined)];
+    let routers = answers.map(|(id, status)| {
+        Router::new().fallback(Json(PaymentResponse::without_block(id, status)))
+    });
+    let submission = start_nodes(routers.clone()).await.submit_payment(&signed).await;
+    assert_eq!(submission.unwrap().status, PaymentStatus::Declined);
+    let lookup = start_nodes(routers).await.get_payment_status(signed.id).await;
+    assert_eq!(lookup.unwrap().status, PaymentStatus::Declined);
 }
 
 /// Refuses the amount 7, and finalizes half of the awaited payments with each answer.
@@ -591,9 +615,9 @@ async fn a_wait_that_has_moved_to_a_silent_node_asks_the_first_node_again() {
         counter.fetch_add(1, Relaxed);
         std::future::pending::<()>().await
     });
-    let healthy = Router::new().fallback(async move || match request_count.load(Relaxed) {
-        0 => create_response(PaymentStatus::Pending),
-        _ => create_response(PaymentStatus::Finalized),
+    let healthy = Router::new().fallback(async move |uri: Uri| match request_count.load(Relaxed) {
+        0 => create_response(&uri, "", PaymentStatus::Pending),
+        _ => create_response(&uri, "", PaymentStatus::Finalized),
     });
     let urls = [start_node(CHAIN_ID, healthy).await, start_node(CHAIN_ID, silent).await];
     let (request_timeout, stall_timeout) = (Duration::from_secs(600), Duration::from_millis(300));

@@ -51,6 +51,13 @@ impl<'a> LaneRun<'a> {
             writer,
         };
         run.read_lane(Height(0)).await?;
+        let applied_count = run.writer.get_progress().applied_count;
+        if is_atomic && (1..operations.len()).contains(&applied_count) {
+            bail!(anyhow::Error::new(LaneError::Mismatch(run.get_position().count)).context(format!(
+                "nothing was sent: this --name has applied the first {applied_count} of these parts \
+                 without the others. Send those with a new name"
+            )));
+        }
         Ok(run)
     }
 
