@@ -24,6 +24,8 @@ use crate::{changes::build_deferred_change, cluster::Cluster};
 
 /// For how long a crashed, stopped or keyless node is down.
 const OUTAGE_SLOTS: u64 = 5;
+/// The most by which the actions and their outages delay one change.
+pub(crate) const MAX_DELAY_SLOTS: u64 = 4 + 3 * OUTAGE_SLOTS;
 /// The proposers know of a crash after this time.
 const DETECTION_SLOTS: u64 = 2;
 
@@ -65,7 +67,14 @@ fn list_down_nodes(cluster: &Cluster, start_time: UnixMs, end_time: UnixMs) -> B
             && window.start_ms <= start_time
             && end_time < window.end_ms
     });
-    windows.flat_map(|window| &window.nodes).map(|node| node.to_usize()).collect()
+    let has_second_process = |node: &NodeIndex| {
+        cluster
+            .second_hosts
+            .iter()
+            .any(|host| host.node == *node && host.get_running_process().is_some())
+    };
+    let nodes = windows.flat_map(|window| &window.nodes).filter(|node| !has_second_process(node));
+    nodes.map(|node| node.to_usize()).collect()
 }
 
 fn exceeds_one_third(membership: &Membership, nodes: &Bitfield) -> bool {
@@ -90,7 +99,8 @@ impl Operators {
 
     fn draw_plan(&mut self, cluster: &Cluster, planned: &PlannedChange) -> ChangePlan {
         let (rng, slot_ms) = (&mut self.rng, cluster.spec.clock.timing.slot_ms());
-        let deferred = rng.random_bool(0.4).then(|| {
+        // The index of the node that never starts could be that of a second machine.
+        let deferred = (rng.random_bool(0.4) && cluster.second_hosts.is_empty()).then(|| {
             let signed = build_deferred_change(&cluster.spec, cluster.now);
             (Arc::new(signed), cluster.now + rng.random_range(2..=4) * slot_ms)
         });
