@@ -145,7 +145,6 @@ impl Ledger {
     /// Advances the finalized state by a `difference` from it or from an ancestor, and drops all
     /// unfinalized blocks. It indexes only the new accounts, records and ids.
     pub fn apply_difference(&mut self, difference: &StateDifference) {
-        // No hash shows which balances changed and changed back, so a peer's list is not recorded.
         self.advance_state(difference.target.version.clone(), None);
     }
 

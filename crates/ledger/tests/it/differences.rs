@@ -118,6 +118,19 @@ fn a_difference_has_only_the_changes_also_for_a_state_below_the_servers_tip() {
 }
 
 #[test]
+fn a_node_that_has_skipped_blocks_sends_only_the_changes_to_one_that_was_not_ahead_of_it() {
+    let chain = TestChain::new(1, WALLET_COUNT, 100);
+    let ([mut server, mut relay, mut client, mut reference], mut rng) =
+        ([0; 4].map(|_| chain.start_node(0, 0)), ChaCha8Rng::seed_from_u64(4));
+    for _ in 0..2 {
+        (0..5).for_each(|_| _ = finalize_random_block(&mut server, &mut rng));
+        sync_ledger(&server.ledger, &mut relay.ledger);
+    }
+    let byte_count = sync_ledger(&relay.ledger, &mut client.ledger);
+    assert!(byte_count <= sync_ledger(&server.ledger, &mut reference.ledger), "{byte_count}");
+}
+
+#[test]
 fn every_modified_or_missing_part_is_refused() {
     let chain = TestChain::new(1, WALLET_COUNT, 100);
     let ([mut server, client], mut rng) =
