@@ -151,8 +151,7 @@ directories, pruned upstreams and kills.
 ## Open
 
 - No run had a network between follower and upstream. A hop then adds at least half a round trip, and the transfer of 2.5 MB of proof.
-- A follower whose upstreams have all lost the headers above its tip waits, where a node accepts a quorum's word that they are gone.
-- A slow clock together with upstreams that all delay their proofs by as much cannot be detected.
+- A slow clock together with upstreams that all delay their proofs by as much [cannot be detected](bug-follower-with-slow-clock-goes-back.md).
 
 ## The present routes and rules
 
@@ -161,6 +160,6 @@ directories, pruned upstreams and kills.
 | `GET /v1/finality?after_round=&wait_ms=` | The latest proof with its header, which may precede the upstream's fsync, once its round is later or the wait has ended. With `Prefer: candidate`, also the header of an executed block without a proof. | A wait of 120 s |
 | `POST /v1/sync` | Headers, a part of a block or of a state, a handover or the pending change | Requests of 1 KiB |
 
-Their bodies are binary, and clients share the two rates equally. A follower becomes `ready` by finalizing a checkpoint of a slot after its start,
+Their bodies are binary, and clients share the two rates equally. A follower becomes `ready` by finalizing a checkpoint that its clock and an upstream place after its start,
 within 2 slots of its clock. Besides a node's rules, it is stale while a proof is over a slot ahead of its clock. It serves a block once headers link
 it to a verified proof of its current epoch, and both are fsynced. `backup`, `verify-data`, `archive export` and `export-balances` take its configuration file.

@@ -15,7 +15,7 @@ The requester's state is 20 or more blocks old, and its peers keep three.
 | Read the missed blocks, and list their accounts | Each server reads the 424 MB that the requester is spared | no |
 | **A stamp of each account's last change** | 2 bytes an account, and one write for each changed balance | yes |
 
-A stamp is a height modulo 65,535. It may name too many accounts, never too few, and the page hashes decide anyway. So stamps need no versions, no file and no reset, and a node that was synced by a difference or restarted by a replay serves differences too.
+A stamp is a height modulo 65,535. It may name too many accounts, never too few, and the page hashes decide anyway. So stamps need no versions, no file and no reset, and a node that was synced by a difference or restarted by a replay serves differences too, [from bases that it has had](bug-followers-stay-behind-after-outage.md).
 
 The ids of unexpired payments are part of the state and cannot be compressed. At 32 bytes for 15 slots of payments they are about three quarters of the 72 MB below.
 

@@ -193,7 +193,9 @@ pub(crate) async fn log_diagnoses(state: &ApiState) {
         tokio::time::sleep(POLL_PERIOD).await;
         state.replication.sample_state(&*state.backend, &state.metrics);
         let status = describe_status(state);
-        let is_backfill_stalled = state.detect_sync_stall(&status) && is_backfilling(&status);
+        let is_backfill_stalled = state.detect_sync_stall(&status)
+            && is_backfilling(&status)
+            && state.backend.is_sync_stalled();
         let is_starting = !status.is_ready()
             && start.elapsed() < Duration::from_millis(STARTUP_SLOTS * status.slot_duration_ms);
         let code = status.diagnosis.as_ref().map(|diagnosis| diagnosis.code.clone());

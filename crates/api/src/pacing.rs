@@ -23,6 +23,8 @@ use crate::{
 const UPLINK_DIVISOR: u32 = 4;
 /// A block or a proof is due at all clients at once, so this much of a rate may be sent ahead.
 pub(crate) const BURST_DURATION: Duration = Duration::from_millis(500);
+/// A rate is idle if its answers end within this time, which exceeds the timer's resolution.
+const IDLE_MARGIN: Duration = Duration::from_millis(20);
 /// A chunk up to this size never waits, such as the event of a merchant's own payments.
 const MAX_UNPACED_BYTES: usize = 4 << 10;
 /// A client sends at most this much in one turn.
@@ -87,9 +89,26 @@ impl PacedQueue {
         if *end_time > Instant::now() + self.burst_duration {
             sleep_until(*end_time - self.burst_duration).await;
         }
-        *end_time = Instant::now().max(*end_time)
-            + Duration::from_micros(8 * byte_count as u64) / mbit_s.get();
+        reserve_rate(&mut end_time, byte_count, mbit_s);
     }
+
+    /// Like [`Self::wait_for_send_time`], but takes only what the callers of that leave of the rate.
+    pub(crate) async fn wait_for_idle_time(&self, byte_count: usize, mbit_s: NonZeroU32) {
+        loop {
+            let mut end_time = self.end_time.lock().await;
+            if *end_time <= Instant::now() + IDLE_MARGIN {
+                return reserve_rate(&mut end_time, byte_count, mbit_s);
+            }
+            let idle_time = *end_time - IDLE_MARGIN;
+            drop(end_time);
+            sleep_until(idle_time).await;
+        }
+    }
+}
+
+fn reserve_rate(end_time: &mut Instant, byte_count: usize, mbit_s: NonZeroU32) {
+    *end_time =
+        Instant::now().max(*end_time) + Duration::from_micros(8 * byte_count as u64) / mbit_s.get();
 }
 
 /// Makes the large chunks of `response` wait for the total rate of readers, whenever the node has one.

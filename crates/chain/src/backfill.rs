@@ -40,6 +40,7 @@ pub(crate) struct Backfill {
     is_writing: bool,
     /// Since when no peer has served the top of that range.
     stall_start_time: Option<UnixMs>,
+    pub last_stall_time: Option<UnixMs>,
     /// The ranges from this height on have stalled, and wait until each lower one has had its turn.
     skipped_height: Option<Height>,
     /// By the first height of a range: its part below the blocks that this pass has skipped.
@@ -102,6 +103,7 @@ impl Backfill {
             Some((root, _)) => bodies.is_stalled(root),
             None => chain.is_stalled(),
         });
+        self.last_stall_time = is_stalled.then_some(context.now).or(self.last_stall_time);
         self.stall_start_time = is_stalled.then(|| self.stall_start_time.unwrap_or(context.now));
         let timeout_ms = context.get_timing().sync_retry_ms();
         self.stall_start_time.take_if(|time| context.has_elapsed(*time, timeout_ms)).is_some()
@@ -240,13 +242,22 @@ impl Backfill {
         self.chain.iter_mut().for_each(|chain| chain.handle_unavailable(sender, request));
     }
 
+    /// The root of the next header, while that is requested.
+    pub fn get_requested_root(&self) -> Option<Hash> {
+        let chain = self.chain.as_ref()?;
+        (chain.headers.len() < HEADER_RUN_LENGTH as usize
+            && chain.next_height >= Some(self.first_height))
+        .then_some(chain.next_root)
+    }
+
     pub fn send_requests(
         &mut self,
         context: &mut Context,
         bodies: &mut BodyDownloads,
     ) -> BodyWindow {
         let mut window = BodyWindow::new(WINDOW_BLOCK_COUNT, WINDOW_PAYMENT_COUNT);
-        let first_height = self.first_height;
+        let (first_height, needs_headers) =
+            (self.first_height, self.get_requested_root().is_some());
         if let Some(chain) = &mut self.chain {
             bodies.start_downloads(
                 &mut window,
@@ -254,9 +265,7 @@ impl Backfill {
                 &[],
                 BodyPurpose::Backfill,
             );
-            if chain.headers.len() < HEADER_RUN_LENGTH as usize
-                && chain.next_height >= Some(first_height)
-            {
+            if needs_headers {
                 chain.send_request(context, Topic::Sync, first_height, HEADER_RUN_LENGTH);
             }
         }

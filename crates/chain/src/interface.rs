@@ -52,6 +52,8 @@ pub enum ChainInput {
     Handover(Arc<Handover>),
     /// The block of a proof that a follower is still verifying, from that upstream.
     Prefetch(NodeIndex, slotfin_types::BlockHeader),
+    /// A follower's request that the upstream has not answered, for any other cause than lacking the data.
+    ExchangeFailed(NodeIndex, crate::SyncRequest),
     /// A proof from the upstream of a follower.
     Finality(NodeIndex, Box<crate::VerifiedFinality>),
     /// Asks each reachable member which members it reaches.

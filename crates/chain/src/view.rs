@@ -82,6 +82,9 @@ pub struct ChainProgress {
     /// Whether, in the last 2 slots, every peer failed to serve what the sync needed next.
     #[serde(skip)]
     pub is_stalled: bool,
+    /// The same for backfill. One that waits for this node's disk is not stalled.
+    #[serde(skip)]
+    pub is_backfill_stalled: bool,
 }
 
 struct Published {

@@ -26,11 +26,18 @@ pub(super) fn diagnose_follower(
     if upstreams.iter().all(|upstream| upstream.error.is_some()) {
         ("no_upstream", format!("{NO_UPSTREAM_MESSAGE}{errors}"))
     } else if status.sync_progress.as_ref().is_none_or(|progress| progress.is_backfill()) {
-        let message = format!(
-            "the clock is in slot {}, and no upstream has proved a checkpoint after slot {}; the \
+        let message = if !status.is_ready() && !status.is_stale {
+            format!(
+                "the follower has started, and waits for a checkpoint that is after its start by its own \
+             clock and by that of an upstream{errors}"
+            )
+        } else {
+            format!(
+                "the clock is in slot {}, and no upstream has proved a checkpoint after slot {}; the \
              network or the upstreams have stalled, or the clock is ahead{errors}",
-            status.current_slot, status.justified.checkpoint_slot
-        );
+                status.current_slot, status.justified.checkpoint_slot
+            )
+        };
         ("awaiting_finality", message)
     } else if state.detect_sync_stall(status) && state.backend.is_sync_stalled() {
         let message = format!(

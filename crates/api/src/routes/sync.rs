@@ -1,6 +1,6 @@
 //! The two routes from which a follower syncs. Their bodies are binary, and the follower verifies them.
 
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, num::NonZeroU32, time::Duration};
 
 use axum::{
     Extension,
@@ -11,7 +11,7 @@ use axum::{
 use bytes::Bytes;
 use slotfin_types::{
     Round,
-    api::{ErrorCode, ErrorResponse, TIME_HEADER},
+    api::{ErrorCode, ErrorResponse, SyncClass, TIME_HEADER},
 };
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -31,6 +31,7 @@ use crate::{
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
 const MAX_CONCURRENT_RECENT_READS: usize = 4;
+const MAX_CONCURRENT_CATCH_UP_READS: usize = 4;
 const MAX_CONCURRENT_HISTORY_READS: usize = 2;
 /// The default of `api.max_follower_mbit_s` on a member, whose votes share the uplink.
 const MEMBER_RECENT_MBIT_S: u32 = 200;
@@ -40,7 +41,12 @@ const MEMBER_HISTORY_MBIT_S: u32 = 50;
 /// Followers that catch up or backfill do not delay those that keep up.
 pub(crate) struct SyncQueues {
     recent: PacedQueue,
+    /// Its reads are those of backfills.
     history: PacedQueue,
+    /// These share the rate of `history`.
+    catch_up: FairQueue,
+    /// Whether they also get what `recent` leaves of its rate. A configured rate of `history` is a limit.
+    lends_idle_rate: bool,
     /// Admits one proof at a time to the rate of `recent`. Otherwise each request for a header or a
     /// block would wait for a proof to every follower, and time out.
     proofs: FairQueue,
@@ -61,7 +67,39 @@ impl SyncQueues {
                 Some(MEMBER_HISTORY_MBIT_S),
                 Duration::ZERO,
             ),
+            catch_up: FairQueue::new("followers that catch up", MAX_CONCURRENT_CATCH_UP_READS),
+            lends_idle_rate: config.max_history_mbit_s.is_none(),
             proofs: FairQueue::new("proofs for followers", 1),
+        }
+    }
+
+    fn get_reads(&self, class: SyncClass) -> &FairQueue {
+        match class {
+            SyncClass::Recent => &self.recent.reads,
+            SyncClass::CatchUp => &self.catch_up,
+            SyncClass::Backfill => &self.history.reads,
+        }
+    }
+
+    /// Returns once an answer of `class` and `byte_count` may start. `get_mbit_s` gives a queue's rate.
+    async fn wait_for_send_time(
+        &self,
+        class: SyncClass,
+        byte_count: usize,
+        get_mbit_s: impl Fn(&PacedQueue) -> Option<NonZeroU32>,
+    ) {
+        let queue = if class == SyncClass::Recent { &self.recent } else { &self.history };
+        let Some(mbit_s) = get_mbit_s(queue) else { return };
+        let own_turn = queue.wait_for_send_time(byte_count, mbit_s);
+        match get_mbit_s(&self.recent)
+            .filter(|_| class == SyncClass::CatchUp && self.lends_idle_rate)
+        {
+            Some(recent_mbit_s) => tokio::select! {
+                biased;
+                () = own_turn => {}
+                () = self.recent.wait_for_idle_time(byte_count, recent_mbit_s) => {}
+            },
+            None => own_turn.await,
         }
     }
 }
@@ -83,10 +121,8 @@ fn build_response(frame: Vec<u8>) -> Response {
     ([(CONTENT_TYPE, "application/octet-stream")], frame).into_response()
 }
 
-async fn pace_response(state: &ApiState, queue: &PacedQueue, frame: Vec<u8>) -> Response {
-    if let Some(mbit_s) = queue.get_mbit_s(state) {
-        queue.wait_for_send_time(frame.len(), mbit_s).await;
-    }
+async fn pace_response(state: &ApiState, class: SyncClass, frame: Vec<u8>) -> Response {
+    state.sync_queues.wait_for_send_time(class, frame.len(), |queue| queue.get_mbit_s(state)).await;
     build_response(frame)
 }
 
@@ -135,7 +171,8 @@ pub(super) async fn get_finality(
     let _permits = queues.proofs.acquire_permits(client).await?;
     let frame = source.encode_report();
     state.limits.check_request_rate(client, frame.len())?;
-    Ok((create_time_header(), pace_response(&state, &queues.recent, frame).await).into_response())
+    Ok((create_time_header(), pace_response(&state, SyncClass::Recent, frame).await)
+        .into_response())
 }
 
 /// Headers, a part of a block or of a state, a handover or the pending change, for a follower.
@@ -162,27 +199,24 @@ pub(super) async fn answer_sync_request(
     let read = backend.get_sync_source()?.prepare_read(&body).ok_or_else(|| {
         ApiError::new(ErrorCode::Malformed, "body is no request of `slotfin follow`".into())
     })?;
-    let queue = if read.is_recent { &queues.recent } else { &queues.history };
     // The read holds the permits even if the client disconnects, and the pacing holds them after it.
-    let permits = queue.reads.acquire_permits(client).await?;
+    let permits = queues.get_reads(read.class).acquire_permits(client).await?;
     let (frame, _permits) = run_blocking(move || ((read.read_answer)(), permits)).await?;
     // History does not count toward the client's rate: a follower's backfill would use it up, and
     // its polls would be refused.
-    if read.is_recent {
+    if read.class == SyncClass::Recent {
         state.limits.check_request_rate(client, frame.len())?;
     }
-    Ok(pace_response(&state, queue, frame).await)
+    Ok(pace_response(&state, read.class, frame).await)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::num::NonZeroU32;
-
     use futures_util::{
         FutureExt as _,
         future::{join, join_all},
     };
-    use tokio::time::Instant;
+    use tokio::time::{Instant, timeout_at};
 
     use super::*;
 
@@ -222,6 +256,50 @@ mod tests {
         let block = send_answer(&queues.recent.reads, 0, 1_000);
         let (_, block_ms) = join(join_all(proofs), block).await;
         assert_eq!(block_ms, Some(1_500));
+    }
+
+    /// The Mbit/s of each class in 10 s, in which those of `classes` use all their concurrent reads.
+    async fn measure_rates(config: &ApiConfig, classes: &[SyncClass]) -> Vec<u64> {
+        let (queues, end_time) =
+            (SyncQueues::new(config), Instant::now() + Duration::from_secs(10));
+        let count_answers = async |class| {
+            let mut count = 0;
+            let get_mbit_s = |queue: &PacedQueue| queue.select_mbit_s(true, None);
+            let send_answer = async || {
+                let _permits =
+                    queues.get_reads(class).acquire_permits([1; 4].into()).await.unwrap();
+                queues.wait_for_send_time(class, 500_000, get_mbit_s).await
+            };
+            while timeout_at(end_time, send_answer()).await.is_ok() {
+                count += 1;
+            }
+            count
+        };
+        let measure_rate = async |class: &SyncClass| {
+            join_all([*class; 4].map(&count_answers)).await.iter().sum::<u64>() * 4 / 10
+        };
+        join_all(classes.iter().map(measure_rate)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn followers_that_catch_up_get_the_idle_rate_of_recent_blocks_unless_history_has_a_limit()
+    {
+        use SyncClass::{Backfill, CatchUp, Recent};
+        let limited = ApiConfig { max_history_mbit_s: NonZeroU32::new(30), ..ApiConfig::default() };
+        // The rate of recent blocks includes their burst.
+        for (config, classes, expected) in [
+            (&ApiConfig::default(), &[CatchUp][..], &[250..=252][..]),
+            (&ApiConfig::default(), &[Backfill], &[50..=51]),
+            (&ApiConfig::default(), &[CatchUp, Backfill], &[200..=240, 10..=51]),
+            (&ApiConfig::default(), &[Recent, CatchUp], &[209..=211, 50..=51]),
+            (&limited, &[CatchUp], &[30..=31]),
+        ] {
+            let rates = measure_rates(config, classes).await;
+            assert!(
+                expected.iter().zip(&rates).all(|(range, rate)| range.contains(rate)),
+                "{classes:?}: {rates:?}"
+            );
+        }
     }
 
     #[test]

@@ -114,6 +114,18 @@ async fn only_a_follower_is_stale_while_a_checkpoint_is_over_a_slot_ahead_of_its
 }
 
 #[tokio::test]
+async fn a_follower_that_has_just_started_reports_a_stall_only_once_it_is_stale() {
+    let server = start_follower(None);
+    server.set_sync_state(SyncState::Syncing);
+    for (elapsed_ms, expected) in [(0, "waits for a checkpoint"), (60_000, "have stalled")] {
+        server.node.state.lock().time_ms += elapsed_ms;
+        let diagnosis = server.get_json("/v1/status").await["diagnosis"].take();
+        assert_eq!(diagnosis["code"], "awaiting_finality");
+        assert!(diagnosis["message"].as_str().unwrap().contains(expected), "{diagnosis}");
+    }
+}
+
+#[tokio::test]
 async fn only_the_metrics_name_the_url_of_a_failed_upstream() {
     let server = start_follower(Some("Connection refused"));
     server.node.status.send_modify(|status| status.is_quorum_reachable = false);

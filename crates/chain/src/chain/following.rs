@@ -12,6 +12,7 @@ impl Chain {
     /// Downloads, executes and stages a child of a held block like a proposal. It stays invisible
     /// unless its proof follows.
     pub(super) fn prefetch_block(&mut self, upstream: NodeIndex, header: BlockHeader) {
+        self.context.is_follower = true;
         let (context, tree, root) = (&self.context, self.importer.tree(), header.compute_root());
         if !tree.contains(&header.parent_root) {
             return;
@@ -30,6 +31,7 @@ impl Chain {
         upstream: NodeIndex,
         VerifiedFinality { header, finality, is_conflicting }: VerifiedFinality,
     ) -> Result<(), ChainError> {
+        self.context.is_follower = true;
         let CertifiedCheckpoint { checkpoint, certificate: proof } = finality.clone();
         // A handover may have retired the signers during the verification.
         if checkpoint.round.to_epoch() != self.context.spec.epoch {

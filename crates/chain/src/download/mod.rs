@@ -6,6 +6,7 @@ mod body;
 mod headers;
 mod peers;
 mod state;
+mod state_attempt;
 mod transfer;
 
 pub(crate) use bodies::{BodyDownloads, BodyPurpose, BodyWindow};

@@ -235,6 +235,12 @@ impl PeerTable {
         self.reachable_peers.binary_search(&peer).is_ok()
     }
 
+    /// Whether `refusals` has every reachable peer. One that is merely slow may hold the only copy, so
+    /// a timeout is no refusal.
+    pub fn have_all_refused(&self, refusals: &Bitfield) -> bool {
+        self.reachable_peers.iter().all(|peer| refusals.contains(peer.to_usize()))
+    }
+
     pub(super) fn is_penalized(&self, now: UnixMs, peer: NodeIndex) -> bool {
         self.penalties.is_penalized(now, peer)
     }

@@ -18,12 +18,6 @@ const MAX_COPY_COUNT: usize = 3;
 /// On a follower, a peer's earlier late answer delays a copy by at most this long.
 const MAX_FOLLOWER_HEDGE_MS: u64 = 250;
 
-/// Whether the peers are a follower's upstreams, whose indexes follow its own.
-fn has_upstreams(context: &Context) -> bool {
-    context.node == NodeIndex::OBSERVER
-        && context.peers.iter_reachable().all(|peer| peer > context.node)
-}
-
 struct PartRequest {
     index: u32,
     peer: NodeIndex,
@@ -57,6 +51,8 @@ pub(super) struct Transfer {
     /// The peers that were asked in this pass, and those of them that failed.
     asked_peers: Vec<NodeIndex>,
     failed_peers: Vec<NodeIndex>,
+    /// These are not asked.
+    skipped_peers: Vec<NodeIndex>,
     has_progress_in_pass: bool,
     /// Consecutive passes without progress.
     failed_pass_count: u32,
@@ -79,6 +75,7 @@ impl Transfer {
             requests: Vec::new(),
             asked_peers: Vec::new(),
             failed_peers: Vec::new(),
+            skipped_peers: Vec::new(),
             has_progress_in_pass: false,
             failed_pass_count: 0,
             backoff_start: None,
@@ -102,6 +99,10 @@ impl Transfer {
             self.holders.retain(|holder| !holders.contains(holder));
             self.holders.splice(..0, holders.iter().copied());
         }
+    }
+
+    pub fn set_skipped_peers(&mut self, peers: Vec<NodeIndex>) {
+        self.skipped_peers = peers;
     }
 
     pub fn is_complete(&self) -> bool {
@@ -269,7 +270,7 @@ impl Transfer {
             };
             self.send_request(context, peer, urgency, index, create_request(index));
         }
-        if has_upstreams(context) {
+        if context.is_follower {
             candidates.sort_by_key(|peer| context.peers.get_latency_ms(*peer));
         }
         for peer in candidates {
@@ -308,14 +309,17 @@ impl Transfer {
         context.send_request(peer, urgency.to_topic(), request);
     }
 
+    fn may_ask(&self, peer: &NodeIndex) -> bool {
+        !self.failed_peers.contains(peer) && !self.skipped_peers.contains(peer)
+    }
+
     /// The upstreams of a follower that are asked while `candidates` are busy or overdue. All but one
     /// may be faulty, and a penalty, which one late answer earns, must not exclude that one.
     fn list_reserves(&self, context: &Context, candidates: &[NodeIndex]) -> Vec<NodeIndex> {
-        if !has_upstreams(context) || self.backoff_start.is_some() {
+        if !context.is_follower || self.backoff_start.is_some() {
             return Vec::new();
         }
-        let is_reserve =
-            |peer: &NodeIndex| !candidates.contains(peer) && !self.failed_peers.contains(peer);
+        let is_reserve = |peer: &NodeIndex| !candidates.contains(peer) && self.may_ask(peer);
         context.peers.iter_reachable().filter(is_reserve).collect()
     }
 
@@ -333,7 +337,7 @@ impl Transfer {
         let mut hedge_ms =
             context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
         let mut max_copy_count = MAX_COPY_COUNT;
-        if has_upstreams(context) {
+        if context.is_follower {
             (hedge_ms, max_copy_count) = (hedge_ms.min(MAX_FOLLOWER_HEDGE_MS), MAX_PEERS_PER_PASS);
         }
         let is_overdue = |request: &PartRequest| request.get_age_ms(context) >= hedge_ms;
@@ -351,7 +355,7 @@ impl Transfer {
         let current = (context.peers.get_clock_ms(), self.get_received_count());
         let (time, received_count) = *self.last_recheck.get_or_insert(current);
         if current.0 >= time + context.get_timing().download_recheck_ms()
-            && (current.1 > received_count || has_upstreams(context) && !self.requests.is_empty())
+            && (current.1 > received_count || context.is_follower && !self.requests.is_empty())
         {
             (self.last_recheck, self.has_rechecked) = (Some(current), true);
             self.failed_peers.retain(|peer| context.peers.is_penalized(context.now, *peer));
@@ -407,7 +411,7 @@ impl Transfer {
     fn list_candidates(&self, context: &Context, urgency: Urgency) -> Vec<NodeIndex> {
         let peers = &context.peers;
         let is_usable = |peer: &NodeIndex| {
-            !self.failed_peers.contains(peer)
+            self.may_ask(peer)
                 && (self.failed_peers.len() < MAX_PEERS_PER_PASS || self.asked_peers.contains(peer))
         };
         let asked_peers = self.asked_peers.iter().copied().filter(is_usable);

@@ -8,7 +8,7 @@ use crate::message::{Message, Request};
 /// The body of `POST /v1/sync`.
 #[derive(Clone, Copy, Debug)]
 pub struct SyncRequest {
-    pub(super) request: Request,
+    pub(crate) request: Request,
     topic: Topic,
 }
 
@@ -42,8 +42,8 @@ impl SyncRequest {
         (answered == Some(self.request)).then_some(packet)
     }
 
-    /// The packet that stands for a failed exchange.
-    pub fn create_refusal(&self) -> Packet {
+    /// The answer of an upstream that cannot read the data.
+    pub(super) fn create_refusal(&self) -> Packet {
         Message::Unavailable(self.request).into_packet(self.topic, Slot(0))
     }
 }

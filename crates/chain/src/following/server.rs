@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use slotfin_types::{Block, BlockHeader, Epoch, Hash, NodeIndex, Round, Slot, Topic, UnixMs};
+use slotfin_types::{
+    Block, BlockHeader, Epoch, Hash, NodeIndex, Round, Slot, Topic, UnixMs, api::SyncClass,
+};
 
 use super::{FinalityReport, SyncRequest, frame::encode_frame, report::encode_candidate};
 use crate::{
@@ -59,15 +61,17 @@ impl SyncServer {
         encode_frame(&report.into_packet())
     }
 
-    /// Whether a follower that keeps up sends `request`.
-    pub fn is_recent(&self, request: &SyncRequest) -> bool {
-        match request.request {
+    /// What a follower that sends `request` is doing.
+    pub fn classify_request(&self, request: &SyncRequest) -> SyncClass {
+        let is_recent = match request.request {
+            request if request.is_backfill() => return SyncClass::Backfill,
             Request::Headers(request) => {
                 self.view.get_tip().height < request.min_height + MAX_RECENT_HEADER_COUNT
             }
             Request::Body(request) => self.find_recent_block(&request).is_some(),
             Request::State(_) | Request::Epoch(_) => false,
-        }
+        };
+        if is_recent { SyncClass::Recent } else { SyncClass::CatchUp }
     }
 
     /// The frame that answers or refuses `request`. It may read the disk.

@@ -9,8 +9,8 @@ use std::{
 };
 
 use slotfin_chain::{
-    ChainConfig, ChainError, ChainInput, ChainOutput, FinalityReport, HistoryError, PaymentStatus,
-    ReportError, SyncRequest, SyncServer, decode_candidate,
+    ChainConfig, ChainError, ChainInput, ChainOutput, FinalityReport, HistoryError, Job, JobClass,
+    PaymentStatus, ReportError, SyncRequest, SyncServer, decode_candidate,
 };
 use slotfin_types::{
     BlockHeader, Certificate, ChainCommand, ChainSpec, Checkpoint, Epoch, Height, NodeIndex,
@@ -27,16 +27,18 @@ use crate::{
 const TICK_MS: u64 = 25;
 
 /// May alter the frame of an answer. Without a result, the request gets no answer.
-type AnswerFilter = Box<dyn FnMut(Vec<u8>) -> Option<Vec<u8>>>;
+pub type AnswerFilter = Box<dyn FnMut(Vec<u8>) -> Option<Vec<u8>>>;
 
-struct Follower {
-    node: Node,
+pub struct Follower {
+    pub node: Node,
     spec: Arc<ChainSpec>,
     now: UnixMs,
-    upstreams: Vec<(SyncServer, AnswerFilter)>,
+    pub upstreams: Vec<(SyncServer, AnswerFilter)>,
     request_count: usize,
     /// By upstream.
-    delays_ms: Vec<u64>,
+    pub delays_ms: Vec<u64>,
+    /// If set, gets the background jobs, which then wait as they do behind the key tables.
+    pub held_jobs: Option<Vec<Job>>,
     /// Each with the time of its arrival.
     delayed_answers: Vec<(UnixMs, ChainInput)>,
 }
@@ -45,13 +47,13 @@ fn to_node_index(index: usize) -> NodeIndex {
     NodeIndex(NodeIndex::OBSERVER.0 + 1 + index as u32)
 }
 
-fn create_server(node: &Node) -> SyncServer {
+pub fn create_server(node: &Node) -> SyncServer {
     let process = node.process.as_ref().unwrap();
     SyncServer::new(process.view.clone(), process.executor.clone())
 }
 
 impl Follower {
-    fn new(cluster: &Cluster, upstreams: &[&Node], node: Node) -> Self {
+    pub fn new(cluster: &Cluster, upstreams: &[&Node], node: Node) -> Self {
         let upstreams = upstreams.iter().map(|node| (create_server(node), Box::new(Some) as _));
         let (spec, upstreams) = (cluster.spec.clone(), upstreams.collect());
         let mut follower = Self {
@@ -61,6 +63,7 @@ impl Follower {
             upstreams,
             request_count: 0,
             delays_ms: Vec::new(),
+            held_jobs: None,
             delayed_answers: Vec::new(),
         };
         follower.restart_process();
@@ -68,12 +71,12 @@ impl Follower {
     }
 
     /// A follower with an empty disk of the nodes at `indexes`.
-    fn from_indexes(cluster: &Cluster, indexes: &[usize]) -> Self {
+    pub fn from_indexes(cluster: &Cluster, indexes: &[usize]) -> Self {
         let nodes = Vec::from_iter(indexes.iter().map(|index| &cluster.nodes[*index]));
         Self::new(cluster, &nodes, Node::default())
     }
 
-    fn restart_process(&mut self) {
+    pub fn restart_process(&mut self) {
         self.node.open_process(&self.spec, NodeIndex::OBSERVER, [7; 32]);
         let nodes = (0..self.upstreams.len()).map(|index| to_node_index(index).to_usize());
         self.pass_input(ChainInput::Command(ChainCommand::SetReachablePeers(nodes.collect())));
@@ -86,9 +89,10 @@ impl Follower {
             let executor = process.executor.clone();
             for output in Vec::from_iter(std::iter::from_fn(|| process.chain.poll_output())) {
                 match output {
-                    ChainOutput::Run(job) => {
-                        inputs.push_back(ChainInput::JobDone(executor.run_job(job)))
-                    }
+                    ChainOutput::Run(job) => match &mut self.held_jobs {
+                        Some(jobs) if job.get_class() == JobClass::Background => jobs.push(job),
+                        _ => inputs.push_back(ChainInput::JobDone(executor.run_job(job))),
+                    },
                     ChainOutput::Send(outgoing) => inputs.extend(self.send_request(outgoing)),
                     ChainOutput::Fatal(error) => {
                         (self.node.process, self.node.error) = (None, Some(error))
@@ -99,14 +103,23 @@ impl Follower {
         }
     }
 
+    pub fn release_jobs(&mut self) {
+        for job in self.held_jobs.take().into_iter().flatten() {
+            let result = self.node.process.as_ref().unwrap().executor.run_job(job);
+            self.pass_input(ChainInput::JobDone(result));
+        }
+    }
+
     fn send_request(&mut self, Outgoing { recipients, packet }: Outgoing) -> Option<ChainInput> {
         let request = SyncRequest::from_packet(&packet)?;
         let index = (recipients[0].0 - to_node_index(0).0) as usize;
         let (server, filter) = &mut self.upstreams[index];
         self.request_count += 1;
         let frame = filter(server.read_answer(self.now, &SyncRequest::decode(&packet.body)?))?;
-        let answer = request.decode_answer(&frame).unwrap_or_else(|| request.create_refusal());
-        let input = ChainInput::Packet(recipients[0], answer);
+        let input = match request.decode_answer(&frame) {
+            Some(answer) => ChainInput::Packet(recipients[0], answer),
+            None => ChainInput::ExchangeFailed(recipients[0], request),
+        };
         let Some(delay_ms) = self.delays_ms.get(index) else { return Some(input) };
         self.delayed_answers.push((self.now + delay_ms, input));
         None
@@ -136,7 +149,7 @@ impl Follower {
     }
 
     /// Polls four times a second, for `duration_ms` from the time of `cluster`.
-    fn run_for(&mut self, cluster: &Cluster, duration_ms: u64) {
+    pub fn run_for(&mut self, cluster: &Cluster, duration_ms: u64) {
         self.now = self.now.max(cluster.now);
         for tick in 0..duration_ms / TICK_MS {
             if tick % 10 == 0 {
@@ -150,7 +163,12 @@ impl Follower {
         }
     }
 
-    fn get_height(&self) -> Height {
+    pub fn run_with_delays(&mut self, cluster: &Cluster, delays_ms: &[u64], duration_ms: u64) {
+        self.delays_ms = delays_ms.to_vec();
+        self.run_for(cluster, duration_ms);
+    }
+
+    pub fn get_height(&self) -> Height {
         self.node.get_view().get_tip().height
     }
 
@@ -159,7 +177,7 @@ impl Follower {
     }
 
     /// Compares each block and each status with those of `reference`.
-    fn assert_same_history(&self, reference: &Node) {
+    pub fn assert_same_history(&self, reference: &Node) {
         let (view, expected) = (self.node.get_view(), reference.get_view());
         assert_eq!(view.get_tip(), expected.get_tip(), "{:?}", view.get_progress());
         for height in (1..=view.get_tip().height.0).map(Height) {
@@ -178,7 +196,7 @@ fn list_ids(node: &Node, height: u64) -> Arc<Vec<PaymentId>> {
 }
 
 /// A follower that syncs by a state from 16 blocks behind.
-fn create_state_syncing_node() -> Node {
+pub fn create_state_syncing_node() -> Node {
     let mut node = Node::default();
     node.config = ChainConfig { snapshot_interval_blocks: NonZeroU64::new(16), ..node.config };
     node
@@ -390,7 +408,8 @@ fn an_upstream_can_only_answer_the_request() {
         &create_server(&cluster.nodes[0]).encode_report(cluster.get_slot()),
         cluster.spec.chain_id,
     );
-    assert!(request.decode_answer(&encode_frame(&request.create_refusal())).is_some());
+    let refusal = create_server(&cluster.nodes[1]).read_answer(cluster.now, &request);
+    assert!(request.decode_answer(&refusal).is_some());
     for other in [packet, &report.unwrap().create_announcement()] {
         assert!(request.decode_answer(&encode_frame(other)).is_none());
     }

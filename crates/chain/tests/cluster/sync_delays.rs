@@ -131,7 +131,7 @@ fn a_sync_continues_if_its_target_is_imported_during_a_state_download() {
 fn a_sync_is_stalled_only_while_no_peer_serves_it() {
     let mut cluster = Cluster::new(2, 2);
     (cluster.max_amount, cluster.nodes[1].partition) = (1, 1);
-    let checkpoint = cluster.finalize_slots(15, 1_000);
+    let checkpoint = cluster.finalize_slots(15, 4_000);
     let view = cluster.nodes[1].get_view().clone();
     cluster.send_finalize(1, checkpoint);
     cluster.run_for(SLOT_MS);

@@ -52,6 +52,11 @@ pub fn get_selector(packet: &Packet) -> Option<u8> {
     matches!(packet.topic, Topic::Sync | Topic::Blocks).then(|| packet.body[PREFIX.len()])
 }
 
+/// The same for the frame of an upstream's answer.
+pub fn get_frame_selector(frame: &[u8]) -> u8 {
+    frame[size_of::<u32>() + PREFIX.len()]
+}
+
 pub fn is_state_request(packet: &Packet) -> bool {
     get_selector(packet) == Some(0) && packet.body[PREFIX.len() + 1] == 2
 }

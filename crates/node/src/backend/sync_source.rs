@@ -30,7 +30,7 @@ impl SyncSource for ChainSyncSource {
         let (request, server, clock) =
             (SyncRequest::decode(body)?, self.server.clone(), self.clock.clone());
         Some(SyncRead {
-            is_recent: server.is_recent(&request),
+            class: server.classify_request(&request),
             read_answer: Box::new(move || server.read_answer(clock.read_ms(), &request)),
         })
     }

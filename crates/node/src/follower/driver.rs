@@ -126,7 +126,10 @@ impl Follower {
             let (follower, packet) = (self.clone(), packet.clone());
             self.runtime.spawn(async move {
                 let answer = follower.upstreams[index].fetch_answer(request, packet).await;
-                follower.pass_input(ChainInput::Packet(to_node_index(index), answer));
+                follower.pass_input(match answer {
+                    Some(answer) => ChainInput::Packet(to_node_index(index), answer),
+                    None => ChainInput::ExchangeFailed(to_node_index(index), request),
+                });
             });
         }
     }

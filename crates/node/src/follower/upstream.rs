@@ -164,8 +164,8 @@ impl Upstream {
         }
     }
 
-    /// The answer to `request`, which `packet` encodes. Every failure is a refusal.
-    pub async fn fetch_answer(&self, request: SyncRequest, packet: Packet) -> Packet {
+    /// The answer to `request`, which `packet` encodes. `None` if the exchange fails.
+    pub async fn fetch_answer(&self, request: SyncRequest, packet: Packet) -> Option<Packet> {
         let exchange = async {
             let _permit = self.open_requests.try_acquire().map_err(|error| error.to_string())?;
             let post = self.http.post(format!("{}/v1/sync", self.secret_url)).body(packet.body);
@@ -174,10 +174,10 @@ impl Upstream {
                 .decode_answer(&answer.frame)
                 .ok_or_else(|| "the response does not answer the request".to_owned())
         };
-        exchange.await.unwrap_or_else(|cause| {
-            tracing::debug!(?request, "a sync request failed: {cause}");
-            request.create_refusal()
-        })
+        exchange
+            .await
+            .inspect_err(|cause| tracing::debug!(?request, "a sync request failed: {cause}"))
+            .ok()
     }
 }
 

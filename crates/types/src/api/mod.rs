@@ -7,6 +7,7 @@ mod error;
 mod health;
 mod payment;
 mod status;
+mod sync;
 
 pub use allowance::{AllowanceRequest, AllowanceResponse};
 pub use chain::{
@@ -21,5 +22,6 @@ pub use payment::{
 };
 pub use status::{
     Diagnosis, FinalizedStatus, HeadStatus, HeightRange, JustifiedStatus, READY_SYNC_STATE,
-    Retirement, StatusResponse, SyncProgress, TIME_HEADER, UplinkStatus, VersionStatus,
+    Retirement, StatusResponse, SyncProgress, UplinkStatus, VersionStatus,
 };
+pub use sync::{SyncClass, TIME_HEADER};

@@ -5,9 +5,6 @@ use utoipa::ToSchema;
 
 use crate::{Epoch, Hash, Height, NodeIndex, ProtocolVersion, ProverProfile, Slot, text::decimal};
 
-/// The header of `GET /v1/finality` that has the node's clock.
-pub const TIME_HEADER: &str = "slotfin-time-ms";
-
 /// The `sync_state` of a node that answers data requests.
 pub const READY_SYNC_STATE: &str = "ready";
 
