@@ -10,7 +10,7 @@ and [a flooded topic](bug-blocks-flood-starves-sync.md). One had already been fi
 
 Every request takes 4 KiB with its head, or its connection's 32 KiB, and one unit of its client's rate. A body above 8 KiB is leased while it arrives, and counts toward the rate by size.
 A response above 8 KiB is leased until it is read. The table has what comes on top. A *queue* serves its clients in turns, with the given number of threads.
-Sizes follow from the code. Times are CPU time of the node for each answer in the floods below, rounded; those marked * are estimates.
+Sizes follow from the code. Times are CPU time of the node for each answer in the floods below, rounded; those marked * are estimates, and those of invalid transactions and of changes are a tester's.
 
 | Route | Most memory | Most time | Charge |
 |---|---|---|---|
@@ -23,8 +23,8 @@ Sizes follow from the code. Times are CPU time of the node for each answer in th
 | `GET …/receipt`, `/v1/handovers` | the proof; handovers are shared | 0.3 ms; a pass over an old block | queues of 8 and 2 |
 | `GET /v1/accounts/{key}/payments` | 600 KB | 1 ms, and disk reads | a queue of 4 |
 | `POST …/allowance` | 32 KB | 0.3 ms | a lease; one query in each step of the pool |
-| `GET /v1/blocks/{height}`, `/v1/events` | 216 bytes a payment, shared; four chunks of 96 KiB | 3 ms for 36,000 payments | the memory for old blocks and for chunks; a queue of 2; a stream's lease |
-| `GET /v1/finality`, `POST /v1/sync` | a proof or a part, up to 15 MiB | 7 ms | queues of 1, 4 and 2; the followers' two rates |
+| `GET /v1/blocks/{height}`, `/v1/events` | 216 bytes a payment, shared; four chunks of 96 KiB | linear in what the client reads, plus those chunks | the memory for old blocks and for chunks; a queue of 2; a stream's lease |
+| `GET /v1/finality`, `POST /v1/sync` | a proof or a part, up to 15 MiB | a copy of it, and a disk read | queues of 1, 4 and 2; the followers' two rates |
 | `GET /v1/validators` | linear in the set | 0.1 ms at 64 validators | a queue of 1 |
 | `GET /v1/status`, accounts, lanes, supply, `/health…`, `/openapi.json` | none | 0.02 ms | none |
 | `POST /v1/changes` (private) | 181 MiB | 0.4 s | a queue of 1; only its body is leased |
