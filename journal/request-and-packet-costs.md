@@ -87,3 +87,6 @@ with its costliest request on 24 to 3,000 connections, from one Python process, 
 
 The lag stayed at 1 slot. The slowest payments beside invalid signatures took up to 820 ms, close to the timeout of 850 ms. The peaks are resident sizes: no run had a memory cap, which would also count socket buffers.
 `/v1/sync` and the private routes were not flooded.
+
+Without a flood, at 25,000 tx/s, the target used 0.83, 1.00 and 0.93 cores in 0.2.0, and 0.77, 0.80 and 0.83 since, in alternating runs of 16 s. The median times to
+an acknowledgement were 31, 33 and 37 ms, and 35, 26 and 29 ms. That shows no cost to ordinary payments; the machine was too busy to show a gain.
