@@ -208,6 +208,7 @@ pub(crate) async fn log_diagnoses(state: &ApiState) {
         let summary = match (status.is_ready(), status.is_stale) {
             (false, _) => "not ready",
             (true, true) => "not finalizing",
+            (true, false) if status.is_follower => "not following",
             (true, false) => "not signing, or refusing payments",
         };
         match status.diagnosis {

@@ -23,9 +23,11 @@ pub(super) fn diagnose_follower(
     upstreams: &[UpstreamReport],
 ) -> (&'static str, String) {
     let (errors, height) = (describe_errors(upstreams), status.finalized.height);
+    // A sync of the latest blocks has no `sync_progress`.
+    let is_syncing = status.sync_progress.as_ref().is_some_and(|progress| !progress.is_backfill());
     if upstreams.iter().all(|upstream| upstream.error.is_some()) {
         ("no_upstream", format!("{NO_UPSTREAM_MESSAGE}{errors}"))
-    } else if status.sync_progress.as_ref().is_none_or(|progress| progress.is_backfill()) {
+    } else if !is_syncing && status.justified.root == status.finalized.root {
         let message = if !status.is_ready() && !status.is_stale {
             format!(
                 "the follower has started, and waits for a checkpoint that is after its start by its own \
@@ -39,7 +41,7 @@ pub(super) fn diagnose_follower(
             )
         };
         ("awaiting_finality", message)
-    } else if state.detect_sync_stall(status) && state.backend.is_sync_stalled() {
+    } else if is_syncing && state.detect_sync_stall(status) && state.backend.is_sync_stalled() {
         let message = format!(
             "the sync at height {height} makes no progress: no upstream serves the headers, the \
              blocks or a snapshot; add one that has this history, or move the contents of data_dir \

@@ -3,7 +3,7 @@
 use serde_json::json;
 use slotfin_api::{ApiConfig, UpstreamReport};
 use slotfin_replica::SyncState;
-use slotfin_types::{Slot, api::ErrorCode};
+use slotfin_types::{Hash, Slot, api::ErrorCode};
 
 use crate::{
     client::{TestServer, assert_error},
@@ -123,6 +123,14 @@ async fn a_follower_that_has_just_started_reports_a_stall_only_once_it_is_stale(
         assert_eq!(diagnosis["code"], "awaiting_finality");
         assert!(diagnosis["message"].as_str().unwrap().contains(expected), "{diagnosis}");
     }
+}
+
+#[tokio::test]
+async fn a_stale_follower_that_is_importing_a_proven_block_does_not_blame_its_upstreams() {
+    let server = start_follower(None);
+    server.node.state.lock().time_ms += 60_000;
+    server.node.status.send_modify(|status| status.justified.root = Hash([7; 32]));
+    assert_eq!(server.get_json("/v1/status").await["diagnosis"]["code"], "catching_up");
 }
 
 #[tokio::test]
