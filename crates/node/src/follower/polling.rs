@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use slotfin_chain::{ChainInput, FinalityReport, Relevance, ReportError, decode_candidate};
 use slotfin_types::{Certificate, ChainCommand, Hash, Round, Slot};
 use tokio::{
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep},
 };
 
@@ -37,6 +37,14 @@ impl PollState {
     fn accepts_candidate(&mut self, verified_root: Hash, now: Instant) -> bool {
         self.candidate.take_if(|(root, end_time)| *root == verified_root || *end_time <= now);
         self.is_working && !self.has_forged && self.candidate.is_none()
+    }
+}
+
+/// A panic of `task` ends the process. A stop cancels it, which must not change the exit code.
+async fn join_task<T>(task: JoinHandle<T>) -> T {
+    match task.await {
+        Err(error) if error.is_cancelled() => std::future::pending().await,
+        result => result.unwrap_or_else(|error| crate::exit_with_error(error.into())),
     }
 }
 
@@ -106,9 +114,11 @@ impl Follower {
         };
         let (follower, has_forged) = (self.clone(), state.has_forged);
         let is_usable = self.status.is_verified(checkpoint)
-            || (spawn_blocking(move || follower.verify_report(index, &report, has_forged)).await)
-                .unwrap_or_else(|error| crate::exit_with_error(error.into()))
-                .inspect_err(|_| state.has_forged = true)?;
+            || join_task(spawn_blocking(move || {
+                follower.verify_report(index, &report, has_forged)
+            }))
+            .await
+            .inspect_err(|_| state.has_forged = true)?;
         if is_usable {
             state.round = checkpoint.round;
         }
@@ -150,7 +160,21 @@ impl Follower {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        pin::pin,
+        task::{Context, Waker},
+    };
+
     use super::*;
+
+    #[test]
+    fn a_verification_that_a_stop_cancels_does_not_end_the_process() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let handle = runtime.handle().clone();
+        runtime.shutdown_background();
+        let task = pin!(join_task(handle.spawn_blocking(|| ())));
+        assert!(task.poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    }
 
     #[test]
     fn an_upstream_announces_no_candidate_until_its_last_is_finalized_or_the_penalty_ends() {

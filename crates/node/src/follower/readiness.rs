@@ -124,4 +124,18 @@ mod tests {
             assert_eq!(is_ready, expected, "{case}");
         }
     }
+
+    /// `journal/bug-follower-with-slow-clock-goes-back.md` shows that no rule can pass this test.
+    #[test]
+    #[should_panic(expected = "ready below the start")]
+    fn known_issue_a_slow_clock_beside_an_upstream_that_delays_its_reports_and_time_is_detected() {
+        let (start_slot, delay_slots) = (110, 11);
+        let (apparent_slot, mut readiness) = (start_slot - delay_slots, Readiness::new(1));
+        for slot in [apparent_slot, apparent_slot + 1] {
+            readiness.record_report(0, to_round(slot), Some(Slot(apparent_slot)));
+        }
+        let (slots, round) =
+            (Slot(apparent_slot)..=Slot(apparent_slot + 1), to_round(apparent_slot + 1));
+        assert!(!readiness.is_ready(slots, Epoch(0), round, round), "ready below the start");
+    }
 }
