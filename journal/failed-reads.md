@@ -13,7 +13,7 @@
 
 Blocks become missing, so peers replace them, and the core repeats the local read in each slot. A snapshot is loaded only by a start. Reading it again in the background could cost gigabytes in each slot, so a node whose sync stalls for 15 slots exits instead.
 
-**Cost.** A bad sector in `watermarks`, `lock`, `tip`, `node-record`, `intake/`, `staged/`, `epochs/` or a small value stops each start until an operator moves the file. Before, the node continued, and lost that data. A bad sector in a block's proof makes the whole block missing, and `backup` fails on any unreadable file that it used to omit. No format changed.
+**Cost.** A bad sector in `watermarks`, `lock`, `tip`, `node-record`, `intake/`, `staged/`, `epochs/` or a small value stops each start until an operator replaces the file by its readable sectors. Before, the node continued, and lost that data. A bad sector in a block's proof makes the whole block missing, and `backup` fails on any unreadable file that it used to omit. No format changed.
 
 **The sweep** (`read_faults` in the chain's test cluster) fails each read, `open`, `stat` and directory listing: once, as a bad sector, and as the start of an outage. Beyond the six bugs, it found:
 

@@ -3,13 +3,16 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use slotfin_types::{Block, BlockHeader, Hash, Height};
+use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height};
 
 use super::block_file::{
-    BLOCK_SUFFIX, BlockFile, STAGED_DIRECTORY, find_highest_file, format_staged_path,
-    move_to_segment,
+    BLOCK_SUFFIX, BlockFile, STAGED_DIRECTORY, find_highest_file, format_finalized_path,
+    format_staged_path, move_to_segment,
 };
-use super::{MissingRange, TIP_NAME, history::History};
+use super::{
+    MissingRange, TIP_NAME,
+    history::{History, read_file_header},
+};
 use crate::{
     DataDirectory, Disk, OpenMode, Result, StorageError,
     double_buffer::{DoubleBuffer, read_newest_value},
@@ -67,6 +70,41 @@ pub(super) fn recover_staged_blocks(
     }
     disk.sync_directory(STAGED_DIRECTORY)?;
     Ok(blocks)
+}
+
+/// Returns the finalized blocks between `tip` and the block `lock_root` to the staged ones, and sets
+/// the `data_loss` flag if there is one. They exist only if the newest commit record is lost, and
+/// without them the lock would be lost too.
+pub(super) fn restage_lock_ancestors(
+    directory: &DataDirectory,
+    tip: &BlockHeader,
+    lock_root: Hash,
+) -> Result<()> {
+    let (disk, tip_root) = (&*directory.disk, tip.compute_root());
+    let mut unstaged_root = lock_root;
+    while unstaged_root != tip_root
+        && let Some(header) = read_file_header(disk, &format_staged_path(&unstaged_root))?
+        && header.compute_root() == unstaged_root
+    {
+        unstaged_root = header.parent_root;
+    }
+    let (mut root, mut blocks) = (tip_root, Vec::new());
+    while root != unstaged_root {
+        let path = format_finalized_path(tip.height + blocks.len() as u64 + 1);
+        match read_file_header(disk, &path)? {
+            Some(header) if header.parent_root == root => root = header.compute_root(),
+            _ => return Ok(()),
+        }
+        blocks.push((path, root));
+    }
+    // The highest first, so that the next start continues after an interruption.
+    for (path, root) in blocks.iter().rev() {
+        tracing::warn!(cause = ?DataLoss::Corrupt, %root, "the commit record of a block is lost");
+        directory.set_data_loss(Some(DataLoss::Corrupt))?;
+        disk.rename_file(path, &format_staged_path(root))?;
+        disk.sync_directory(STAGED_DIRECTORY)?;
+    }
+    Ok(())
 }
 
 /// The headers of the staged files. Files without a valid one are removed.

@@ -71,8 +71,9 @@ fn damaged_files_are_never_served_and_are_repaired() {
         let directory = open_directory(&disk).unwrap();
 
         let (mut store, stored) = ChainStore::open(&directory).unwrap();
-        assert!(stored.unfinalized_blocks.iter().all(|block| *block == chain[9]));
         let (finalized, rest) = chain[1..].split_at(stored.finalized_header.height.0 as usize);
+        // After a lost commit record, `rest` also has finalized ancestors of the lock.
+        assert!(rest.starts_with(&stored.unfinalized_blocks));
         assert_no_wrong_answer(&store.get_reader(), finalized);
         // One damaged file can hide another from a look-up, so each pass repairs at least one.
         for _ in 0..=seed % 8 {

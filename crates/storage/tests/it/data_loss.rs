@@ -61,6 +61,39 @@ fn a_detected_loss_sets_the_flag_until_the_finalized_block_is_accepted() {
 }
 
 #[test]
+fn a_lost_commit_record_keeps_the_lock_and_its_finalized_ancestors() {
+    type Damage = fn(&MemoryDisk);
+    let cases: [Damage; 3] = [
+        |disk| disk.remove_file("tip.0").unwrap(),
+        |disk| overwrite_files(disk, "tip.0", b"corrupt"),
+        |disk| overwrite_files(disk, "tip.", b"corrupt"),
+    ];
+    let chain = make_chain(1, 4, 2);
+    for (damage_disk, lock_height) in cases.into_iter().flat_map(|case| [(case, 3), (case, 4)]) {
+        let (disk, lock) = (MemoryDisk::default(), certify_block(&chain[lock_height], 1));
+        let directory = open_directory(&disk).unwrap();
+        let (mut store, _) = ChainStore::open(&directory).unwrap();
+        store.save_lock(&lock, &chain[1..=lock_height]).unwrap();
+        finalize_each(&mut store, &chain[1..=3]);
+        let (source_round, target_round) = (lock.checkpoint.round, lock.checkpoint.round + 2);
+        let watermarks = Watermarks { source_round, target_round, ..Watermarks::default() };
+        WatermarkFile::open(&directory).unwrap().save(watermarks).unwrap();
+        directory.set_data_loss(None).unwrap();
+        let disk = disk.copy_deep();
+        damage_disk(&disk);
+
+        assert_eq!(read_flag(&disk), Some(DataLoss::Corrupt));
+        open_directory(&disk).unwrap().accept_checkpoint(chain[2].header.compute_root()).unwrap();
+        assert_eq!(read_flag(&disk), None);
+        let (mut store, stored) = open_store(&disk);
+        assert_eq!(stored.lock.as_ref(), Some(&lock));
+        assert_eq!(stored.unfinalized_blocks, chain[3..=lock_height]);
+        store.finalize(&lock, &[]).unwrap();
+        assert_blocks_served(&store.get_reader(), &chain[..=lock_height]);
+    }
+}
+
+#[test]
 fn blocks_without_a_commit_record_do_not_pass_for_genesis() {
     let disk = create_intact_disk();
     overwrite_files(&disk, "tip.", b"");
