@@ -124,6 +124,28 @@ fn an_outdated_checkpoint_is_refused_beside_a_running_peer() {
 }
 
 #[test]
+fn an_outdated_checkpoint_is_refused_beside_an_archive() {
+    let network = create_network(1);
+    let set_archives =
+        |urls| edit_config(&network, 0, |config| config["chain"] = json!({ "archive_urls": urls }));
+    let node = network.start_ready_nodes(1).remove(0);
+    expect_success(&network, "backup backup --config 0.toml");
+    wait_for_blocks(&node, 2);
+    drop(node);
+    expect_success(&network, "archive export archive --config 0.toml");
+    set_archives(json!(["absent", "archive"]));
+    expect_success(&network, &format_acceptance(&network, 0));
+
+    fs::remove_dir_all(network.get_path("data-0")).unwrap();
+    expect_failure(&network, "accept-checkpoint genesis --config 0.toml", "archive_urls[1] has");
+    expect_success(&network, "restore backup --config 0.toml");
+    let acceptance = format_acceptance(&network, 0);
+    expect_failure(&network, &acceptance, "archive_urls[1] has");
+    set_archives(json!(["absent"]));
+    expect_success(&network, &acceptance);
+}
+
+#[test]
 fn an_outdated_checkpoint_is_refused_beside_a_peer_that_only_data_dir_names() {
     let network = create_network(2);
     let address = read_config(&network, 0)["network"]["listen"].take();
