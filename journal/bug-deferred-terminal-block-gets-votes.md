@@ -25,7 +25,7 @@ be left to removed nodes, and expire if those were stopped early.
 - **A new set can still fail after the handover.** Over a third of it can pass every check and then stop, or lie about its state. See [why no rule can undo that](bug-handover-to-set-that-cannot-finalize.md).
 - **A sixth of stake can defer an activation** by claiming an old version. That looks exactly like honest nodes that the rule must protect. Operators now have a way out: [another change](bug-deferred-change-blocks-all-changes.md) can remove those nodes.
 - **A node refuses the earlier release from its vote for an activation on.** That vote can complete a certificate of which the node never hears. A release that cannot import the block
-  could then neither follow the lock nor sign below it. A later format change would only move the exit to that moment. The runbook allows no rollback after the submission.
+  could then neither follow the lock nor sign below it. A later format change would only move the exit to that moment. The runbook allows no rollback after the submission (`known_issue_a_node_can_roll_back_until_an_activation_is_finalized`).
 - **A promise binds honest nodes only.** If a third of stake has not promised and supports the block, or a batch misses its deadline, the payment is left to its holders. They report `may_stop` only
   after handing it over, so it can expire only if they are stopped against that answer.
 

@@ -117,6 +117,18 @@ fn the_pre_vote_passes_over_an_early_activation_and_only_a_vote_stores_it() {
     }
 }
 
+/// The vote may complete a certificate of which the node never hears.
+#[test]
+#[should_panic(expected = "the previous release refuses data_dir")]
+fn known_issue_a_node_can_roll_back_until_an_activation_is_finalized() {
+    let mut cluster = Cluster::new(1, 2);
+    set_sessions(&mut cluster, 1, 0..1, 6);
+    let root = propose_activation(&mut cluster).root;
+    cluster.send_command(1, ChainCommand::StageBlock(root));
+    cluster.run_for(1_000);
+    assert!(!has_stored_activation(&cluster.nodes[1]), "the previous release refuses data_dir");
+}
+
 #[test]
 fn a_node_without_support_rejects_the_block_and_exits_on_its_finality_proof() {
     let mut cluster = Cluster::new(1, 2);
