@@ -60,6 +60,13 @@ pub(crate) struct Operators {
     pub violation: Option<Violation>,
 }
 
+/// The fault windows do not show whether such a node was present at a given time.
+fn has_second_process(cluster: &Cluster, node: NodeIndex) -> bool {
+    (cluster.fault_windows.iter()).any(|window| {
+        matches!(window.kind, FaultKind::Duplicate { .. }) && window.nodes.contains(&node)
+    })
+}
+
 /// The nodes that do not run from `start_time` through `end_time`.
 fn list_down_nodes(cluster: &Cluster, start_time: UnixMs, end_time: UnixMs) -> Bitfield {
     let windows = cluster.fault_windows.iter().filter(|window| {
@@ -67,13 +74,9 @@ fn list_down_nodes(cluster: &Cluster, start_time: UnixMs, end_time: UnixMs) -> B
             && window.start_ms <= start_time
             && end_time < window.end_ms
     });
-    let has_second_process = |node: &NodeIndex| {
-        cluster
-            .second_hosts
-            .iter()
-            .any(|host| host.node == *node && host.get_running_process().is_some())
-    };
-    let nodes = windows.flat_map(|window| &window.nodes).filter(|node| !has_second_process(node));
+    let nodes = windows
+        .flat_map(|window| &window.nodes)
+        .filter(|node| !has_second_process(cluster, **node));
     nodes.map(|node| node.to_usize()).collect()
 }
 
@@ -224,7 +227,9 @@ impl Operators {
 
     /// Faults that began after a check are not its to foresee.
     fn check_allowed_stops(&mut self, cluster: &Cluster) {
-        self.allowed_stops.retain(|stop| cluster.now < stop.window.end_ms);
+        self.allowed_stops.retain(|stop| {
+            cluster.now < stop.window.end_ms && !has_second_process(cluster, stop.window.nodes[0])
+        });
         let Some(query_time) = self.allowed_stops.iter().map(|stop| stop.query_time).max() else {
             return;
         };
