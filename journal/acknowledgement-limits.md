@@ -23,3 +23,11 @@ The known issues had seven rows on these two subjects. Each was examined for a f
 An exact rule is possible without it. Each node would sign, five times a second, how far it holds each relay's packets, and collectors would broadcast those statements. By arithmetic, 1,000 nodes would each receive 4 Mbit/s and verify for 70 ms a second, and an acknowledgement would take two more hops. It was not built.
 
 **Test.** The `known_issue_` tests in `crates/mempool/tests/it` show each of these cases.
+
+## Review
+
+A tester (a model) tried to refute these arguments, by reasoning.
+
+- **Outages, and a new set's recovery:** the argument holds. A larger margin at admission would only refuse short expiries.
+- **Uplinks: only a part is impossible.** The argument covers an uplink that slows down after the acknowledgement. One that is known to be slow could limit the admission, at the price of throughput. And the keys of existing accounts can be compressed: storage names them by index, and needs 94 bytes for a payment. A full block would take 20 s at 10 Mbit/s, and not 33. The test's 1.2 blocks would still be late.
+- **Samples:** not impossible, as the text says. The exact rule is only unbuilt.

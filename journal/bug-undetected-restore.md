@@ -25,3 +25,15 @@ The same holds for two processes of a node with a third of stake. Each can reach
 **Cost.** A network that first starts over a day after its genesis needs the flag.
 
 **Tests.** `recovery::the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted`, `recovery::genesis_is_refused_a_day_after_its_time_unless_the_start_is_late`, and the expected failure `recovery::known_issue_a_rollback_of_the_audit_log_too_is_detected`, in the `node_process` suite.
+
+## Review
+
+A tester (a model) tried to refute these arguments, by reasoning. **Only a part is impossible.** None of the remedies below is built.
+
+| Case | Verdict |
+|---|---|
+| A third of stake restored with its machines | The argument holds for files, clocks and messages. It overlooks the hypervisor's [VM generation ID](https://uapi-group.org/specifications/specs/vmgenid), which changes at a restore and not at a restart. A node could record it. Not every platform has one, and whether an unprivileged process on Linux can read it was not checked. |
+| Damage to both newest copies of the lock | **Not impossible.** A power loss can tear both only because their fsyncs overlap. With one after the other, two bad copies would prove damage. That costs a fourth fsync in each slot, which [slow disks](slow-disks.md) cannot afford. `audit_log` reveals it, unless a power loss drops its last line too. |
+| A replaced process that was killed before it learned that | **Not impossible.** The replacement starts with the flag, so it recovers from two thirds of stake other than its own node. The original's next recovery shares a third with those. If they durably kept the replacement's signed statement of its directory, the original would learn of it before it signs. That needs a new message, an fsync for each such recovery, and a model check. The expected failure is `restores::known_issue_a_directory_that_returns_after_its_replacement_is_flagged`. |
+| Two processes of a node with a third of stake | The argument holds: after a partition, the two quorums share only that node. |
+| A process resumed from a snapshot of its memory | **The argument does not cover it.** Below a third of stake, it escapes the floors only because a lease belongs to a boot id, which the snapshot keeps. Its sessions cannot survive, so a new floor for each session would treat it like a restart. Each reconnection could then cost a vote. From a third on, it is the first case. |

@@ -22,3 +22,9 @@ tests of the last column:
 **The fourth stays a known issue.** [A file below such a gap](bug-returned-files-below-gap.md) that vanishes and returns is not
 served again. A program could fix that, by storing which former tips it once served. But it loses and misreads nothing: the
 file stays, backups include it, and each query that needs it gets 503, never `expired`.
+
+## Review
+
+A tester (a model) tried to refute the table. Its three rows hold: in each, the inputs are equal.
+
+That `accept-checkpoint` must reverse payments is true only if no copy exists. It also reversed those that a configured archive held, without a word, and [now refuses](bug-checkpoint-accepted-below-archive.md). It could also [not keep an intact last block](bug-lost-commit-record-discards-lock.md) whose commit record was lost. Two things remain that a program could do. A node could continue from an archive's higher blocks, which have finality proofs; today it only backfills from them. And the command could ask followers, which the operator must now compare by hand.

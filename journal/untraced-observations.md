@@ -29,3 +29,11 @@ Late payments on such links remain a known issue.
 
 All four nodes gave equal statuses. Each of the six was acknowledged 0.1 to 1.8 s before a kill, and its only remaining slot passed during the outage.
 That is the [limit of any signed expiry](acknowledgement-limits.md), with an explicit status.
+
+## Review
+
+A tester (a model) doubted that `inclusion` shows only lateness, because that check also fails for a payment in no block. On seeds 1 to 200 of 15355e64, 7 runs failed it, with 22 payments, and each of those was finalized. So that conclusion holds.
+
+The table omits that 13 other runs had 24 acknowledged payments that ended as `expired`, most of them at honest entry nodes. No check fails, because it exempts faulty entry nodes, and payments that expire before they have had 5 slots with a quorum. They were not traced further.
+
+Neither original run can be repeated. So both sections show a sufficient harmless cause, and cannot exclude another.

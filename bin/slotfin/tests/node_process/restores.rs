@@ -271,3 +271,20 @@ fn a_second_backup_adds_to_the_first_and_restores_the_later_payment() {
     assert_command(&network, 0, "restore backup", 0, "with 2 payments");
     assert_command(&network, 0, "backup used", 1, "a node has run on it");
 }
+
+/// The original was killed before it could learn of its replacement, so it has no marker.
+#[test]
+#[should_panic(expected = "the directory of a replaced process is not flagged")]
+fn known_issue_a_directory_that_returns_after_its_replacement_is_flagged() {
+    let mut network = TestNetwork::create_files(2);
+    crate::history::write_history(&mut network, 1, |_, _| Vec::new());
+    let mut nodes = network.start_ready_nodes(2);
+    nodes.truncate(1);
+    run_shell(&network, "mv data-1 original");
+    network.start_node(1).wait_until_ready();
+    run_shell(&network, "rm -r data-1; mv original data-1");
+    let node = network.start_node(1);
+    let has_flag = || get_status(&node)["data_loss"] == "replaced";
+    wait_until(|| has_flag() || get_status(&node)["sync_state"] == "ready");
+    assert!(has_flag(), "the directory of a replaced process is not flagged");
+}
