@@ -1,7 +1,7 @@
 //! Detects live nodes that withhold the proofs which they should broadcast. Every node sees those
 //! broadcasts, so the next proposer reaches the same verdict and plans without the withholder.
 
-use slotfin_types::{Bitfield, NodeIndex};
+use slotfin_types::{Bitfield, NodeIndex, Slot};
 
 use crate::context::Context;
 
@@ -13,11 +13,19 @@ pub(crate) struct DutyRecord {
 }
 
 impl DutyRecord {
-    pub fn record_duty(&mut self, context: &mut Context, node: NodeIndex, is_done: bool) {
+    /// A miss counts only if `node` was live throughout `slot`. Otherwise its broadcast may have
+    /// preceded the connection.
+    pub fn record_duty(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        node: NodeIndex,
+        is_done: bool,
+    ) {
         if is_done {
             self.missed_last_duty.remove(node.to_usize());
         } else if node != context.node
-            && context.is_live(node)
+            && context.is_live_since(node, slot)
             && !self.missed_last_duty.insert(node.to_usize())
         {
             context.report_fault(node);

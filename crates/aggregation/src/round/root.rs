@@ -76,7 +76,7 @@ pub(super) fn record_root_duty(
             && partials.len() <= plan.iter_tops().count()
             && partials.iter().all(|partial| planned_depths.contains(&partial.get_depth()));
         if was_feasible || tally.has_root() {
-            record.record_duty(context, node, tally.has_root());
+            record.record_duty(context, schedule.round().to_slot(), node, tally.has_root());
         }
     }
 }

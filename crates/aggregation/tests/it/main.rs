@@ -13,6 +13,7 @@ mod large_networks;
 mod partials;
 mod plan_tasks;
 mod planner;
+mod reconnections;
 mod slow_provers;
 mod uplinks;
 mod viability;
