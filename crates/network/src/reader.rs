@@ -69,14 +69,18 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
         let table = state.get_table();
         let Some(origin) = table.peers.get(&tree.origin) else { return Ok(false) };
         let mut filter = origin.relay_filters[TrafficClass::from_topic(packet.topic)].lock();
-        relay::admit_packet(
+        let result = relay::admit_packet(
             &mut filter,
             &origin.identity,
             &state.spec.chain_id,
             state.get_current_slot(),
             packet,
-        )
-        .inspect_err(|error| self.peer.log_relay_failure(error))
+        );
+        // The relay may have verified the packet with the origin's other identity.
+        if result.is_err() && table.peer_set.rotating_nodes.contains(tree.origin.to_usize()) {
+            return Ok(false);
+        }
+        result.inspect_err(|error| self.peer.log_relay_failure(error))
     }
 
     async fn read_packet(

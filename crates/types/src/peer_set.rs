@@ -1,6 +1,6 @@
 //! The nodes with which a node keeps sessions, apart from its configured observers.
 
-use crate::{ApprovedChange, Epoch, Height, NodeIdentity, NodeIndex, ValidatorSets};
+use crate::{ApprovedChange, Bitfield, Epoch, Height, NodeIdentity, NodeIndex, ValidatorSets};
 
 /// The members of an epoch, the nodes that have just left it, and those that an approved change
 /// adds. A node whose identity was rotated appears with its new identity only.
@@ -10,6 +10,9 @@ pub struct PeerSet {
     pub epoch: Epoch,
     /// By node index.
     pub identities: Vec<Option<NodeIdentity>>,
+    /// The nodes with another identity in the approved change or in a recent epoch. A peer on the
+    /// other side of that handover verifies their packets with that identity.
+    pub rotating_nodes: Bitfield,
 }
 
 impl PeerSet {
@@ -30,7 +33,14 @@ impl PeerSet {
                 .or_else(|| earlier_specs.iter().find_map(|spec| spec.set.get_member(node)));
             member.map(|member| member.identity)
         });
-        Self { epoch: spec.epoch, identities: identities.collect() }
+        let identities = Vec::from_iter(identities);
+        let other_sets = || earlier_specs.iter().map(|spec| &spec.set).chain([next_set]);
+        let rotating_nodes = (0..identities.len()).filter(|index| {
+            let mut members =
+                other_sets().filter_map(|set| set.get_member(NodeIndex(*index as u32)));
+            members.any(|member| Some(member.identity) != identities[*index])
+        });
+        Self { epoch: spec.epoch, rotating_nodes: rotating_nodes.collect(), identities }
     }
 
     /// The identity under which `node` gets a session.
