@@ -1,4 +1,4 @@
-# Acknowledged payments are late when capacity falls
+# Open: acknowledged payments are late when capacity falls
 
 **Found by** a run whose uplinks fell from 30 to 10 Mbit/s: 2,649 of 180,000 took over 5 slots.
 
@@ -14,4 +14,6 @@
 
 Blocks now [keep the size that their grants assumed](block-limit-under-overload.md), which leaves only the case in which such blocks fail.
 
-**Test.** `a_falling_block_limit_does_not_delay_an_acknowledged_backlog`.
+**Fix to try.** After such a failure, shrink blocks only as far as the deadlines allow before shrinking them further. That helps only while the remaining capacity still holds the backlog.
+
+**Tests.** `a_falling_block_limit_does_not_delay_an_acknowledged_backlog` for the fixed case, and `known_issue_acknowledged_payments_are_late_after_the_capacity_halves` for the open one, both in `slotfin-mempool`.

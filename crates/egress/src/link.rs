@@ -177,3 +177,50 @@ impl Link {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::path::Marker;
+
+    /// The time that a probe's bytes take at a lowered estimate, on paths with `round_trip_ms`.
+    fn measure_probe_ms(round_trip_ms: u64) -> u64 {
+        let sessions = Sessions::with_hasher(ahash::RandomState::with_seeds(0, 0, 0, 0));
+        let (mut link, stakes) = (Link::new(None), Stakes::default());
+        link.apply_upper_bound(0, UpperBound { bytes_per_ms: 1_000, start_ms: 0 });
+        for id in 0..200 {
+            let marker = Marker {
+                id,
+                priority: Priority::Control,
+                is_queue_probe: false,
+                is_early: false,
+                permit_time_ms: id,
+                expected_delay_ms: 0,
+                byte_count: 100,
+                fresh_bytes: 100,
+                digest: None,
+            };
+            let delivery = Delivery {
+                marker,
+                departure_time_ms: id,
+                round_trip_ms,
+                growth_count: 0,
+                pause_ms: 0,
+                stall_ms: 0,
+                is_in_slow_start: false,
+            };
+            let (now_ms, peers) = (id + round_trip_ms, (&sessions, &stakes));
+            link.record_delivery(now_ms, NodeIndex(1), &delivery, peers, |_| Backlog::default());
+        }
+        link.pacer.advance_time(10_000);
+        link.start_idle_probe(10_000).unwrap() / link.pacer.bytes_per_ms()
+    }
+
+    /// TCP spreads a burst over up to a round trip, so a smaller probe shows no higher rate.
+    #[test]
+    #[should_panic(expected = "a probe outlasts the tolerated round trip of 400 ms")]
+    fn known_issue_a_probe_cannot_raise_the_estimate_on_the_longest_round_trip() {
+        assert!(measure_probe_ms(200) > 200);
+        assert!(measure_probe_ms(400) > 400, "a probe outlasts the tolerated round trip of 400 ms");
+    }
+}

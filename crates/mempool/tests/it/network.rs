@@ -114,7 +114,7 @@ impl TestNetwork {
         proposal
     }
 
-    fn import_proposal(&mut self, index: usize, proposal: &(ExecutedBlock, Vec<u8>)) {
+    pub fn import_proposal(&mut self, index: usize, proposal: &(ExecutedBlock, Vec<u8>)) {
         let (block, node) = (&proposal.0.block, &mut self.nodes[index]);
         let resolver = &mut create_resolver(proposal);
         if let Resolution::Missing { .. } =

@@ -247,6 +247,17 @@ mod tests {
         assert_eq!(select_route(&path, 200), Route::Stream);
     }
 
+    /// Each lost segment costs a stream a round trip, so a catch-up there outlasts the recovery limit.
+    #[test]
+    #[should_panic(expected = "a catch-up does not depend on one lossy TCP stream")]
+    fn known_issue_catch_up_traffic_is_never_coded() {
+        let mut path = create_lossy_path(400);
+        path.record_arrival(100);
+        assert_eq!(select_route(&path, 100), Route::Datagrams);
+        let route = path.select_route(100, TrafficClass::Chain, 1_000);
+        assert_ne!(route, Route::Stream, "a catch-up does not depend on one lossy TCP stream");
+    }
+
     #[test]
     fn loss_beside_a_queue_is_not_coded() {
         for (base_ms, injected_ms, queue_ms, expected) in [

@@ -384,3 +384,28 @@ fn known_issue_a_slow_link_with_loss_is_measured_within_two_slots() {
         assert!(bench.get_mbit_s() < 192, "a slow link with loss counts as fast");
     }
 }
+
+/// The estimate of a fast link with `impairment`, 40 s after a cap of 3 Mbit/s has ended.
+fn measure_recovered_mbit_s(impairment: Impairment) -> u32 {
+    let mut bench = Bench::new(4, 1_000, 0);
+    bench.set_fault(0..1, FaultKind::Bandwidth { mbit_s: 3 });
+    bench.run_traffic(12_000, Bench::send_proofs);
+    bench.assert_rate(3, impairment);
+    bench.set_fault(0..4, FaultKind::Delay(impairment));
+    bench.run_traffic(40_000, |bench| {
+        bench.send_proofs();
+        bench.send_batches(2);
+    });
+    bench.get_mbit_s()
+}
+
+/// An estimate below 192 Mbit/s disables coding, as blocked UDP does.
+#[test]
+#[should_panic(expected = "a low estimate recovers beside the tolerated delay and loss")]
+fn known_issue_a_low_estimate_lasts_as_long_as_the_tolerated_loss() {
+    let [control_mbit_s, mbit_s] = [0.0, 5.0].map(|loss_percent| {
+        measure_recovered_mbit_s(Impairment { delay_ms: 200, jitter_ms: 0, loss_percent })
+    });
+    assert!(control_mbit_s >= 192, "{control_mbit_s} Mbit/s without loss");
+    assert!(mbit_s >= 192, "a low estimate recovers beside the tolerated delay and loss");
+}

@@ -7,7 +7,7 @@ use slotfin_testkit::scenario::{FaultKind, Scenario};
 
 use crate::harness::{NETWORK, NODE, NODE_OR_PAYMENT, check_trigger, read_scenario};
 
-fn check_file(
+pub fn check_file(
     name: &str,
     subject: &str,
     options: &Options,
@@ -25,12 +25,12 @@ fn create_one_core_options() -> Options {
     Options { core_count: NonZeroUsize::MIN, ..Options::default() }
 }
 
-fn remove_uplink_limits(scenario: &mut Scenario, _: &mut Options) {
+pub fn remove_uplink_limits(scenario: &mut Scenario, _: &mut Options) {
     scenario.network.node_mbit_s = 1_000;
     scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Bandwidth { .. }));
 }
 
-fn remove_byzantine_faults(scenario: &mut Scenario, _: &mut Options) {
+pub fn remove_byzantine_faults(scenario: &mut Scenario, _: &mut Options) {
     scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Byzantine { .. }));
 }
 

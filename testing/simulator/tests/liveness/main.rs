@@ -3,9 +3,11 @@
 
 mod catch_up;
 mod clocks;
+mod floods;
 mod harness;
 mod known_issues;
 mod large_networks;
+mod late_recoveries;
 mod late_rounds;
 mod outages;
 mod random_variants;

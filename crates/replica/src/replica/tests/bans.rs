@@ -79,7 +79,10 @@ fn a_double_vote_is_recorded_again_once_its_node_has_new_keys() {
 /// The last-ranked replica with the proposals of `ranks`, 100 ms before the merge deadline of a slot
 /// in which half of the stake needed a second step.
 fn contest_slot(ranks: &[usize]) -> Harness {
-    let mut harness = Harness::new(3);
+    contest_slot_at(Harness::new(3), ranks)
+}
+
+fn contest_slot_at(mut harness: Harness, ranks: &[usize]) -> Harness {
     harness.are_peers_pre_voting = false;
     harness.run_until(SLOT_START_MS);
     for rank in ranks {
@@ -128,4 +131,18 @@ fn known_issue_nodes_agree_on_a_demotion_if_the_certificate_arrives_at_the_deadl
         is_demoted_after_slot(harness, 0)
     });
     assert!(before_deadline == after_deadline, "the certificate's arrival decides the demotion");
+}
+
+/// The replica's packets are dropped, so it receives pre-votes, but no answer and no certificate.
+#[test]
+#[should_panic(expected = "a cut-off node demotes no proposer")]
+fn known_issue_a_cut_off_node_demotes_an_honest_proposer() {
+    let mut connected = contest_slot(&[0]);
+    connected.certify_round(0, SLOT.to_vote_round().0);
+    assert!(!is_demoted_after_slot(connected, 0));
+    let mut harness = Harness::new(3);
+    harness.run_until(SLOT_START_MS - 100);
+    harness.peer_status = None;
+    let is_demoted = is_demoted_after_slot(contest_slot_at(harness, &[0]), 0);
+    assert!(!is_demoted, "a cut-off node demotes no proposer");
 }
