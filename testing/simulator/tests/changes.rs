@@ -107,6 +107,15 @@ fn no_guard_lets_replacements_missing_keys_or_checked_stops_cost_a_quorum() {
     });
 }
 
+/// A wiped member signs again before it is ready, and has over a third of the next set's stake.
+#[test]
+fn a_change_waits_until_a_needed_member_has_cleared_its_flag() {
+    let scenario = Scenario::from_toml(include_str!("flagged-member-at-handover.toml")).unwrap();
+    let options = Options { has_operators: true, ..Options::default() };
+    let report = simulate_scenario(&scenario, &options).unwrap().summary;
+    assert!(report.passed, "{:?}", report.violations);
+}
+
 #[test]
 fn a_set_that_cannot_justify_a_slot_is_refused_and_a_later_change_takes_effect() {
     let oversized = "add_nodes = 1, validators_per_node = 32768, expect_refused = true";
