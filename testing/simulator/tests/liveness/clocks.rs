@@ -4,7 +4,7 @@ use slotfin_simulator::Options;
 use slotfin_testkit::scenario::Scenario;
 
 use crate::harness::{
-    build_scenario, check_faults, check_halt_after_clock_step, check_seeds, create_options,
+    build_scenario, check_faults, check_resumption_after_clock_step, check_seeds, create_options,
     format_fault, format_lasting_fault,
 };
 
@@ -40,10 +40,11 @@ fn an_earlier_step_back_does_not_excuse_a_forward_step() {
 }
 
 #[test]
-fn outside_the_fault_model_a_long_forward_step_of_a_quorum_halts_the_chain_safely() {
+#[should_panic(expected = "the clock step has halted the chain")]
+fn known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum() {
     let scenario =
         build_scenario(5, 300, &[format_fault(20.0, 20.0, "all", &format_skew(HOUR_MS))]);
-    check_halt_after_clock_step(scenario, &create_options());
+    check_resumption_after_clock_step(scenario, &create_options());
 }
 
 /// No third of stake can confirm the correction, because node 3 is down.

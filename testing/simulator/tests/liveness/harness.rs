@@ -105,9 +105,10 @@ pub fn check_trigger(
     }
 }
 
-/// After a forward step of all clocks, the finalized checkpoint is ahead of the true time and shows
-/// no lag. The halt shows as payments that no block holds.
-pub fn check_halt_after_clock_step(mut scenario: Scenario, options: &Options) {
+/// The chain must resume after a forward step of all clocks. The finalized checkpoint is then ahead of
+/// the true time and shows no lag, so a halt shows as payments that no block holds. A violation of
+/// safety, or a failure without the step, has another message.
+pub fn check_resumption_after_clock_step(mut scenario: Scenario, options: &Options) {
     let report = simulate_scenario(&scenario, options).unwrap().summary;
     let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
     assert!(is_safe, "safety is violated: {report}\n{scenario:?}");
@@ -115,5 +116,6 @@ pub fn check_halt_after_clock_step(mut scenario: Scenario, options: &Options) {
     check_seed(&scenario, options, scenario.seed);
     let has_halted = (report.violations.iter())
         .any(|violation| violation.message.contains("is in no finalized block"));
-    assert!(has_halted, "the clock step has not halted the chain: {report}");
+    assert!(!has_halted, "the clock step has halted the chain: {report}");
+    assert!(report.passed, "liveness is violated: {report}");
 }

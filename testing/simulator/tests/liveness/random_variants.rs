@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use slotfin_simulator::{Options, draw_scenario};
 use slotfin_testkit::scenario::{Fault, FaultKind, Scenario};
 
-use crate::harness::{check_halt_after_clock_step, check_seed};
+use crate::harness::{check_resumption_after_clock_step, check_seed};
 
 const MAX_NODE_COUNT: usize = 10;
 
@@ -52,11 +52,12 @@ fn random_scenarios_keep_every_promise_if_all_clocks_step_back_or_by_5_s() {
 }
 
 #[test]
-fn outside_the_fault_model_a_random_scenario_halts_safely_if_all_clocks_step_forward_by_an_hour() {
+#[should_panic(expected = "the clock step has halted the chain")]
+fn known_issue_a_random_scenario_resumes_after_all_clocks_step_forward_by_an_hour() {
     let mut scenarios = iter_variants(|fault| {
         fault.duration_s > 8.0
             && fault.at_s + fault.duration_s < 70.0
             && step_all_clocks(fault, &[3_600_000])
     });
-    check_halt_after_clock_step(scenarios.next().unwrap(), &Options::default());
+    check_resumption_after_clock_step(scenarios.next().unwrap(), &Options::default());
 }
