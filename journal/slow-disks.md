@@ -50,7 +50,7 @@ Each step is the simulator with four nodes, and the time until the slow node has
   lock of its round obsolete. A needed node loses nothing, because no proof arrives without its vote.
 - The next block extends the one that was left out, so its lock had a further fsync for that parent.
 
-With 2 s on all four nodes, a slot is final after 6.3 s too, but the first two slots after the start take up to 9.6 s, and one run reached a clock lag of 4 for one sample. That is not traced, and has no test. By the same arithmetic, three fsyncs reach the limit at about 2.5 s each.
+With 2 s on all four nodes, a slot is final after 6.3 s too, but the first two slots after the start take up to 9.6 s, and one run reached a clock lag of 4 for one sample. That was [traced and fixed later](bug-slow-fsync-onset-stalls-finality.md). By the same arithmetic, three fsyncs reach the limit at about 2.5 s each.
 
 **Not measured:** real processes on a slow disk, and load beside it. An acknowledgement needs a quorum's fsyncs within 850 ms, so such a network answers 504.
 

@@ -2,11 +2,11 @@
 //! process on this disk regains it.
 
 use slotfin_consensus::{DiskCondition, LeaseProtocol, MAX_CLOCK_LEAD_MS};
-use slotfin_types::{Slot, Watermarks};
+use slotfin_types::{Slot, UnixMs, Watermarks};
 
 use crate::{ReplicaOutput, context::Context};
 
-/// For how many further slots a vote on a slow disk saves the open slot. The next vote may be shed.
+/// For how many further slots a slow disk saves the open slot. The next vote may be shed.
 const SLOW_DISK_LEAD_SLOTS: u64 = 2;
 
 pub(crate) struct SlotOpener {
@@ -14,6 +14,8 @@ pub(crate) struct SlotOpener {
     saved_slot: Option<Slot>,
     /// The highest one that the signer was asked to save.
     requested_slot: Option<Slot>,
+    /// When `requested_slot` was requested.
+    request_time: UnixMs,
     /// The last slot of a signature in the watermarks at the start.
     signed_slot: Slot,
     is_disk_slow: bool,
@@ -24,12 +26,20 @@ impl SlotOpener {
         Self {
             saved_slot: watermarks.open_slot,
             requested_slot: watermarks.open_slot,
+            request_time: 0,
             signed_slot: watermarks.target_round.to_slot().max(watermarks.proposal_slot),
             is_disk_slow: false,
         }
     }
 
-    pub fn record_saved_slot(&mut self, slot: Slot) {
+    /// Records that the signer has fsynced `slot`, and measures the disk by the last request.
+    pub fn record_saved_slot(&mut self, context: &Context, slot: Slot) {
+        let saving_ms = context.now().saturating_sub(self.request_time);
+        // Only a save that outlasts its interval delays a slot, so no shorter one makes the disk slow.
+        let is_measured = self.is_disk_slow || saving_ms > context.timing().interval_ms();
+        if is_measured && self.is_saving() && Some(slot) >= self.requested_slot {
+            self.record_signing_time(context, saving_ms);
+        }
         self.saved_slot = self.saved_slot.max(Some(slot));
     }
 
@@ -38,7 +48,7 @@ impl SlotOpener {
         self.requested_slot > self.saved_slot
     }
 
-    /// Records that the signer took `signing_ms` for a vote, with its fsync.
+    /// Records that the signer took `signing_ms` for a vote or an open slot, with its fsync.
     pub fn record_signing_time(&mut self, context: &Context, signing_ms: u64) {
         self.is_disk_slow = signing_ms > context.timing().interval_ms() / 2;
     }
@@ -52,7 +62,7 @@ impl SlotOpener {
     /// Has the signer fsync `slot`, unless it was asked to already.
     pub fn save_slot(&mut self, context: &mut Context, slot: Slot) {
         if Some(slot) > self.requested_slot {
-            self.requested_slot = Some(slot);
+            (self.requested_slot, self.request_time) = (Some(slot), context.now());
             context.push_output(ReplicaOutput::SaveWatermarks(Watermarks::from_open_slot(slot)));
         }
     }
@@ -78,6 +88,9 @@ impl SlotOpener {
         if let Some(saved_slot) = self.saved_slot {
             leases.open_slot(saved_slot.min(context.slot()));
         }
-        self.save_slot(context, clock.get_slot(now + clock.timing.interval_ms()));
+        let due_slot = clock.get_slot(now + clock.timing.interval_ms());
+        if Some(due_slot) > self.requested_slot {
+            self.save_slot(context, self.find_slot_for_vote(context).unwrap_or(due_slot));
+        }
     }
 }

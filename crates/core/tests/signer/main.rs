@@ -231,3 +231,22 @@ fn an_audited_confirm_vote_reveals_a_rollback_to_before_its_lock() {
         assert_eq!(directory.get_data_loss(), expected_flag);
     }
 }
+
+#[test]
+fn an_open_slot_covers_its_proposal_only_on_a_disk_that_has_voted() {
+    for has_voted in [false, true] {
+        let disk = MemoryDisk::default();
+        let mut signer = open_signer(&disk);
+        if has_voted {
+            release_vote(&mut signer, create_vote(0, 6, 1)).unwrap();
+        }
+        signer.save_watermarks(Watermarks::from_open_slot(Slot(4))).unwrap();
+        let (request, sync_count) = (create_proposal_request(4, Vec::new()), disk.get_sync_count());
+        signer.release_signatures(Watermarks::default(), &request).unwrap();
+        assert_eq!(disk.get_sync_count() - sync_count, u64::from(!has_voted));
+        drop(signer);
+        disk.lose_power(0);
+        let result = open_signer(&disk).release_signatures(Watermarks::default(), &request);
+        assert!(matches!(result, Err(SignerError::Refused(_))));
+    }
+}

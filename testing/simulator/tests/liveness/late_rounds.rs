@@ -2,12 +2,13 @@
 
 use std::num::NonZeroU32;
 
+use rayon::prelude::*;
 use slotfin_simulator::Options;
 use slotfin_testkit::scenario::Scenario;
 use slotfin_types::ProverProfile;
 
 use crate::harness::{
-    build_scenario, check_seeds, create_options, format_lasting_fault, read_scenario,
+    build_scenario, check_seed, check_seeds, create_options, format_lasting_fault, read_scenario,
 };
 
 /// The nodes `down_target` are down, and every link has the highest tolerated delay and loss.
@@ -63,6 +64,40 @@ fn slow_fsyncs_do_not_stall_finality() {
 fn fsyncs_of_2_s_do_not_stall_finality() {
     check_slow_fsyncs(&[format_lasting_fault("nodes:3", "kind = 'kill'")], &[2_000]);
     check_slow_fsyncs(&[], &[2_000]);
+}
+
+#[test]
+#[should_panic(expected = "liveness is violated")]
+fn known_issue_fsyncs_of_3_s_do_not_stall_finality() {
+    check_slow_fsyncs(&[format_lasting_fault("nodes:3", "kind = 'kill'")], &[3_000]);
+}
+
+/// Fsyncs take 2 s for `slow_ms` in each `period_ms`, from each eighth of a slot on: on all nodes, or
+/// on two of a bare quorum.
+fn check_fsync_onsets(slow_ms: u64, period_ms: usize) {
+    let kill = [format_lasting_fault("nodes:3", "kind = 'kill'")];
+    for (slow_node_count, faults) in [(4, &[][..]), (2, &kill)] {
+        (0..8).into_par_iter().for_each(|index| {
+            let start_times_ms = (40_000 + 500 * index..200_000).step_by(period_ms);
+            let options = Options {
+                fsync_delays_ms: vec![2_000; slow_node_count],
+                fsync_delay_spans_ms: Some(start_times_ms.map(|ms| ms..ms + slow_ms).collect()),
+                ..create_options()
+            };
+            check_seed(&build_scenario(4, 0, faults), &options, index + 1);
+        });
+    }
+}
+
+#[test]
+fn fsyncs_that_slow_down_to_2_s_at_any_instant_do_not_stall_finality() {
+    check_fsync_onsets(200_000, 200_000);
+}
+
+#[test]
+fn fsyncs_that_take_2_s_at_intervals_do_not_stall_finality() {
+    check_fsync_onsets(13_000, 23_000);
+    check_fsync_onsets(1_500, 2_700);
 }
 
 /// An unconditional wait for the previous round fails here.

@@ -217,11 +217,28 @@ fn a_slow_disk_saves_the_next_slots_with_a_vote() {
         signers: [harness.ranking[1].to_usize()].into_iter().collect(),
         signatures: Signatures::Raw(vec![BlsSignature::default()]),
     })));
+    harness.is_disk_working = false;
+    harness.run_until(SLOT_START_MS + SLOT_MS);
+    assert_eq!(harness.list_saved_slots(), [1, 2, 4]);
+    harness.pass_input(ReplicaInput::OpenSlotSaved(Slot(4)));
     harness.run_until(SLOT_START_MS + 2 * SLOT_MS - 10);
     let signed_slots = harness.outputs.iter().filter_map(|output| match output {
         ReplicaOutput::Sign(watermarks, _) => watermarks.open_slot,
         _ => None,
     });
     assert_eq!(signed_slots.max(), Some(Slot(5)));
-    assert_eq!(harness.list_saved_slots(), [1, 2, 3, 5]);
+    assert_eq!(harness.list_saved_slots(), [1, 2, 4, 5]);
+}
+
+#[test]
+fn a_late_save_of_the_open_slot_has_the_next_vote_save_further_slots() {
+    for (delay_ms, expected_slot) in [(700, SLOT), (2_000, SLOT + 2)] {
+        let mut harness = Harness::new(1);
+        harness.is_disk_working = false;
+        harness.run_until(SLOT_START_MS - 800 + delay_ms);
+        harness.pass_input(ReplicaInput::OpenSlotSaved(SLOT));
+        harness.run_until(SLOT_START_MS + 3_000);
+        assert_eq!(harness.list_signed_votes(), [(0, 4)]);
+        assert_eq!(harness.list_saved_slots().last(), Some(&expected_slot.0));
+    }
 }
