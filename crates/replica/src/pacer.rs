@@ -43,6 +43,12 @@ impl Pacer {
         Self { clock, pacing, hop_ms }
     }
 
+    /// The pacer of a node whose clock is `lead_ms` ahead of its peers', which moves all deadlines.
+    pub fn with_clock_lead(mut self, lead_ms: u64) -> Self {
+        self.clock.genesis_time_ms += lead_ms;
+        self
+    }
+
     /// The pacer for a step of which no message is in transit.
     pub fn without_hop(self) -> Self {
         Self { hop_ms: 0, ..self }

@@ -46,10 +46,20 @@ impl Replica {
         is_vote_late || progress.finalized_round.to_slot() + 1 < slot
     }
 
+    /// The current slot, or the previous one while a fast clock is alone in the current one.
+    fn get_paced_slot(&self) -> Slot {
+        let time = self.context.now().saturating_sub(self.readiness.get_clock_lead_ms());
+        self.context.spec().clock.get_slot(time).clamp(self.context.slot() - 1, self.context.slot())
+    }
+
     /// Stays in the previous slot's vote round until its deadline. A node with a slow disk then leaves
     /// out the current slot, and sends only the late confirm vote.
     fn select_vote_slot(&mut self) {
         let (slot, pacer) = (self.context.slot(), self.get_pacer());
+        if self.get_paced_slot() < slot && !self.rounds.get_round(slot).has_voted() {
+            self.context.wake_at(pacer.get_slot_time(slot, 0));
+            return self.pre_votes.set_vote_slot(slot - 1);
+        }
         let is_late = self.find_round_progress(slot - 1).is_some_and(|progress| {
             !self.context.poll_timer(pacer.get_round_deadline(slot - 1, progress))
         }) && !self.rounds.get_round(slot).has_voted();
@@ -90,7 +100,7 @@ impl Replica {
 
     /// The end of the waits for a higher lock, and for the previous slot's certificate.
     fn get_duty_start(&self) -> UnixMs {
-        let (slot, pacer) = (self.context.slot(), self.get_pacer());
+        let (slot, pacer) = (self.get_paced_slot(), self.get_pacer());
         let repair_wait_end = (self.find_repair_end(slot - 1))
             .map_or(0, |repair_end| pacer.get_repair_wait_end(slot, repair_end));
         pacer.get_lock_wait_end(slot, self.classify_higher_lock()).max(repair_wait_end)
@@ -101,7 +111,7 @@ impl Replica {
         let lock_round = self.locks.lock().checkpoint.round;
         let (reported_round, stake) = self.higher_lock_reports;
         let stake = if reported_round == lock_round { stake } else { Stake(0) };
-        if lock_round.to_slot() + 1 >= self.context.slot() {
+        if lock_round.to_slot() + 1 >= self.get_paced_slot() {
             HigherLock::Unknown
         } else if self.context.membership().exceeds_one_third(stake) {
             HigherLock::Certain
