@@ -106,7 +106,7 @@ The joiners' scenario has no fork and no conflicting vote for any of 601 kill ti
 | Case | Why |
 |---|---|
 | Unmarked rollbacks, or two processes, with a third of stake | No node can tell them from a run without the fault. |
-| A quorum's clocks jump ahead | **Worse than before.** Such a quorum halts from its first fsync of the future slot, even without a signature, and restarts do not help. |
+| A quorum's clocks jump ahead | **Worse than before.** Such a quorum halts from its first fsync of the future slot, even without a signature, and restarts do not help. [Later narrowed](bug-start-with-fast-clocks-halts-chain.md). |
 | Fsyncs of 2 s on a needed node | They still stall finality. With fsyncs of 500 ms, a restarted node usually resumes a slot later than under R7. |
 | Many liars that keep reconnecting in a large network | Each signature then needs one exchange, as under R6. Not measured. |
 

@@ -68,6 +68,30 @@ fn a_majority_that_restarts_with_fast_clocks_signs_no_future_slot() {
 }
 
 #[test]
+fn a_quorum_that_starts_with_fast_clocks_saves_no_future_slot_before_a_prompt_correction() {
+    for (target, duration_s) in [("all", 2.0), ("all", 7.5), ("nodes:0,1,2", 7.5)] {
+        let faults = [
+            format_fault(20.0, 1.0, target, "kind = 'kill'"),
+            format_fault(20.5, duration_s, target, &format_skew(HOUR_MS)),
+        ];
+        check_faults(4, &faults);
+    }
+}
+
+/// Their start cannot be told from one with fast clocks.
+#[test]
+fn finality_resumes_in_time_after_a_quorum_was_down_for_over_150_slots() {
+    for target in ["all", "nodes:0,1,2", "nodes:0,1"] {
+        for duration_s in [620.0, 621.0, 622.0, 623.0, 623.7] {
+            let faults = [format_fault(20.0, duration_s, target, "kind = 'kill'")];
+            let scenario = Scenario { duration_s: 680.0, ..build_scenario(4, 0, &[]) };
+            let faults = build_scenario(4, 0, &faults).faults;
+            check_seeds(&Scenario { faults, ..scenario }, &create_options(), 2);
+        }
+    }
+}
+
+#[test]
 fn clocks_on_opposite_sides_of_the_true_time_form_a_quorum() {
     for faulty_node_keys in ["kind = 'kill'", "kind = 'byzantine', behavior = 'withhold'"] {
         let faults = [
