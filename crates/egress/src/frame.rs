@@ -13,6 +13,8 @@ const MIN_DIGESTED_BYTES: u64 = 2_048;
 /// A packet with `is_answer` is dropped unless it starts within this time. By then the requester
 /// has asked another peer, or needs something newer.
 const ANSWER_TIMEOUT_MS: u64 = 1_000;
+/// A batch is dropped unless it starts within this many slots after its own, as a relayed one is.
+const MAX_BATCH_AGE_SLOTS: u64 = 2;
 
 /// A packet with its size on the wire. The queues of all its recipients share it.
 #[derive(Debug)]
@@ -73,6 +75,14 @@ impl Frame {
         matches!(packet.topic, Topic::Sync | Topic::Certificates)
             && packet.body.is_empty()
             && packet.padding_bytes > 0
+    }
+
+    /// Whether a queue drops the frame in `current_slot`. The payments of an old batch are in blocks,
+    /// which it would delay on the recipient's downlink, or else the recipient requests it.
+    pub(crate) fn is_stale(&self, current_slot: Slot) -> bool {
+        let is_batch = self.packet.topic == Topic::Payments && !self.packet.is_answer;
+        self.packet.is_stale(current_slot)
+            || is_batch && self.packet.slot + MAX_BATCH_AGE_SLOTS < current_slot
     }
 
     /// The order within one connection: current blocks pass history.

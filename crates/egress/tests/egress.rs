@@ -157,6 +157,17 @@ fn late_answers_and_stale_votes_are_dropped_unless_they_have_started() {
 }
 
 #[test]
+fn unrequested_batches_are_dropped_after_2_slots() {
+    let mut driver = Driver::new(4, 8);
+    for (label, slot, is_answer) in [(1, 0, false), (2, 0, true), (3, 1, false)] {
+        let packet = make_packet(Topic::Payments, label, 100);
+        driver.send_packet([0], &Packet { slot: Slot(slot), is_answer, ..packet });
+    }
+    driver.slot = Slot(3);
+    assert_eq!(driver.collect_labels(100), [2, 3]);
+}
+
+#[test]
 fn a_full_queue_drops_its_oldest_frames_and_a_peer_without_a_session_gets_none() {
     let mut driver = Driver::new(2, 1_000);
     (1..=5)

@@ -3,7 +3,7 @@
 use slotfin_consensus::BootId;
 use slotfin_types::*;
 
-use super::harness::{Harness, SLOT_MS, SLOT_START_MS};
+use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
 use crate::{ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker, message::Status};
 
 /// The blocker, and whether the node announces that it does duties.
@@ -100,4 +100,22 @@ fn the_pool_learns_of_an_agreement_only_in_a_slot_with_a_quorum_of_pre_votes() {
         });
         assert_eq!(agreed_slot == Some(harness.replica.context.slot()), are_peers_pre_voting);
     }
+}
+
+/// New batches would share its downlink with the blocks that it lacks.
+#[test]
+#[should_panic(expected = "a peer that is 8 slots behind gets new batches")]
+fn known_issue_a_peer_that_is_far_behind_gets_no_new_batches() {
+    let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS + 6 * SLOT_MS + 100);
+    let round = 2 * (SLOT.0 + 6);
+    harness.certify_round(round, round + 1);
+    assert_eq!(harness.replica.locks.finalized().checkpoint.round.0, round);
+    harness.run_until(SLOT_START_MS + 8 * SLOT_MS);
+    assert_eq!(harness.replica.detector.reachable_peers().len(), 3);
+    let peer_count = harness.outputs.iter().rev().find_map(|output| match output {
+        crate::ReplicaOutput::SetPoolPeers(peers) => Some(peers.len()),
+        _ => None,
+    });
+    assert!(peer_count.unwrap() < 3, "a peer that is 8 slots behind gets new batches");
 }
