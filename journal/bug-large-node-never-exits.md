@@ -15,6 +15,10 @@ Rejected by reasoning:
 - Exiting when all peers refuse. With under a third of stake they may all lie, and would halt the chain.
 - A signed start time. A liar could replay that of a dead process whose clock was ahead.
 
+**No rule on refusals alone can fix it.** The peers of a node with two thirds hold at most a third, so all their refusals can be lies of the fault model's size or just below it. A lone process gets the same messages from such liars as a replaced one from honest peers, and its exit halts the chain.
+
+The remaining design is evidence that no peer can forge or replay: a refused process sends a nonce, a peer relays it to the accepted process, and that signs it with its own start time and boot id. The process with the lower pair exits, so exactly one does, and a dead predecessor signs nothing. This needs two new messages, and nodes of earlier releases would not relay them. It was not built.
+
 If no peer hears both processes, [no rule helps](bug-restarted-peers-accept-replaced-process.md).
 
 **Tests.** The expected failures `known_issue_the_older_process_of_a_node_with_two_thirds_of_stake_exits` in `slotfin-core`, and `known_issue_two_processes_with_a_third_of_stake_and_disjoint_peers_do_not_both_sign` in `slotfin-consensus`.

@@ -22,6 +22,13 @@ Rejected by reasoning:
 
 **Second fix.** By reasoning, the old behaviour remained if either clock misleads: the original started with a clock so fast that its start time is the later one, or its machine was suspended at an uptime below that of the replacement. Its hello then equals that of a restart, which must be accepted. Since [floors](leases-with-floors.md) make either process safe, a refusal now ends with the accepted process's session. A running original can still displace its replacement.
 
+**Why no rule on hellos fixes the rest.** Take two running processes: P has the later start time and the longer uptime, and Q the earlier and the shorter.
+
+- P may be a replacement, and Q an original whose machine was suspended.
+- P may be an original that started with a fast clock, and Q its replacement.
+
+A peer that has seen neither before gets the same hellos, in either order, in both histories. So each rule refuses the replacement in one of them. An uptime that counts suspensions (`CLOCK_BOOTTIME`) would separate them only where the kernel knows of the suspension, which it need not in a paused virtual machine. A counter on disk orders nothing, because a replacement starts on an empty or copied disk. Only the operator knows the order. Either verdict leaves the peer with one process of the node. The expected failure is `known_issue_a_replacement_is_accepted_while_the_process_of_a_suspended_machine_runs`.
+
 **Way out.** Stop the original for good, and restart the replacement, whose new boot id no peer refuses. A refused process logs `the peer knows a newer process`. On real processes of 56adabe, that restart ended the refusal, and the chain then survived the crash of another node.
 
 **Tests.** `sessions::a_replaced_process_does_not_displace_its_disconnected_replacement` in `slotfin-network`, which failed before. In `slotfin-core`: `a_process_with_a_longer_uptime_does_not_displace_the_disconnected_later_one`, `a_restart_of_a_refused_replacement_is_accepted_and_supersedes_the_original`, and `a_replacement_is_accepted_again_once_the_process_of_a_suspended_machine_has_no_session`.

@@ -206,6 +206,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the running original displaces its replacement")]
+    fn known_issue_a_replacement_is_accepted_while_the_process_of_a_suspended_machine_runs() {
+        let mut registry = BootRegistry::default();
+        let verdicts = SUSPENDED_ORIGINAL_STEPS.map(|(boot, uptime_s, start_s, end_s)| {
+            let [uptime, start, end] = [uptime_s, start_s, end_s].map(Duration::from_secs);
+            let is_original_connected = registry.is_current(EARLY);
+            registry.admit_boot(boot, uptime, start, end, is_original_connected)
+        });
+        assert_eq!(verdicts[2], Accepted, "the running original displaces its replacement");
+    }
+
+    #[test]
     fn a_restart_of_a_refused_replacement_is_accepted_and_supersedes_the_original() {
         let [first, second, third] = SUSPENDED_ORIGINAL_STEPS;
         let restart = Boot { start_time_ms: 3, boot_id: 5 };
