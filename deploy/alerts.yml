@@ -1,6 +1,8 @@
 # Prometheus alert rules for nodes scraped under the job name "slotfin". See docs/monitoring.md.
 groups:
   - name: slotfin
+    # With the default of a minute, no `for` could end before the second minute.
+    interval: 5s
     rules:
       - alert: SlotfinNodeDown
         expr: up{job="slotfin"} == 0
@@ -153,7 +155,7 @@ groups:
       # Long expiries are refused from two thirds of a limit. Earlier refusals of busy senders fire
       # SlotfinStateLimitRefusals.
       - alert: SlotfinAccountsNearLimit
-        expr: slotfin_state_accounts / slotfin_state_max_accounts > 0.6
+        expr: (slotfin_state_charged_accounts or slotfin_state_accounts) / slotfin_state_max_accounts > 0.6
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of max_accounts."

@@ -102,3 +102,18 @@ tests:
           - {labels: '{alertname="SlotfinArchiveBehind",instance="c"}', value: 1}
           - {labels: '{alertname="SlotfinArchiveDelaysPruning",instance="d"}', value: 1}
           - {labels: '{alertname="SlotfinArchiveFailing",instance="d"}', value: 1}
+
+  - name: lanes count toward max_accounts, and a node without that metric counts its accounts
+    interval: 30s
+    input_series:
+      - {series: 'slotfin_state_accounts{instance="a"}', values: 2+0x2}
+      - {series: 'slotfin_state_charged_accounts{instance="a"}', values: 702+0x2}
+      - {series: 'slotfin_state_max_accounts{instance="a"}', values: 1000+0x2}
+      - {series: 'slotfin_state_accounts{instance="b"}', values: 702+0x2}
+      - {series: 'slotfin_state_max_accounts{instance="b"}', values: 1000+0x2}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="SlotfinAccountsNearLimit",instance="a"}', value: 1}
+          - {labels: '{alertname="SlotfinAccountsNearLimit",instance="b"}', value: 1}

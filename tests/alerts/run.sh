@@ -15,6 +15,8 @@ command -v promtool >/dev/null || (
 
 promtool check rules deploy/alerts.yml
 promtool test rules tests/alerts/cases.yml
+# Those cases set their own interval.
+grep --quiet --line-regexp '    interval: 5s' deploy/alerts.yml || { echo 'the group lacks interval: 5s' && exit 1; }
 
 awk '
   FNR == NR && /^## / { anchor = tolower(substr($0, 4)); gsub(/ /, "-", anchor) }

@@ -254,6 +254,12 @@ describe("dashboard", () => {
     );
   });
 
+  test("known issue: a lane by its name is no mistyped address", { todo: true }, async () => {
+    await openDashboard(0, `${UNUSED_ADDRESS}/deposit-1`);
+    await waitForText("#lookup-result", /mistyped|lane/i);
+    assert.doesNotMatch(`${await page.locator("#lookup-result").textContent()}`, /mistyped/);
+  });
+
   test("says that no payment was found for a mistyped id", async () => {
     await submitQuery(`${"0".repeat(63)}1`);
     await waitForText("#lookup-result", /No payment with this id was found.*expired after slot 0/);

@@ -204,6 +204,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "did not finish within")]
+    fn known_issue_a_command_may_leave_an_agent_running() {
+        let directory = tempfile::tempdir().unwrap();
+        NodeSecrets::generate(0).write_file(&directory.path().join("key")).unwrap();
+        let source = create_source(directory.path(), &["sh", "-c", "cat key; sleep 100 &"]);
+        source.read_with_timeout(Duration::from_secs(3)).unwrap();
+    }
+
+    #[test]
     fn a_timeout_also_covers_a_closed_pipe_and_one_that_a_descendant_holds() {
         for script in ["exec sleep 100", "exec sleep 100 >&-", "sleep 100 &"] {
             let source = create_source(Path::new(""), &["sh", "-c", script]);

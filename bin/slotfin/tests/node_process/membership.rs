@@ -110,3 +110,23 @@ fn a_paused_original_exits_when_it_resumes_after_its_clone_started() {
     original.assert_exit(3, "superseded");
     nodes[0].wait_until_finalized(&clone.submit_payment(1));
 }
+
+#[test]
+#[should_panic(expected = "the reload reports success, and keeps the old identity")]
+fn known_issue_a_reload_does_not_ignore_the_replaced_identity_of_an_observer() {
+    let network = TestNetwork::create_files(1);
+    let _member = network.start_ready_nodes(1);
+    let observer = network.start_node(1);
+    observer.wait_until_ready();
+    let secrets = slotfin_crypto::NodeSecrets::generate(0);
+    secrets.write_file(&network.get_path("replaced.key.json")).unwrap();
+    edit_config(&network, 1, |config| config["key_file"] = "replaced.key.json".into());
+    let log_offset = observer.read_log().len();
+    observer.send_signal(Signal::HUP);
+    crate::support::wait_until(|| observer.read_log().contains("reloaded the"));
+    let messages = observer.read_log().split_off(log_offset);
+    assert!(
+        messages.contains(&secrets.get_identity().to_string()) || messages.contains("a restart"),
+        "the reload reports success, and keeps the old identity"
+    );
+}

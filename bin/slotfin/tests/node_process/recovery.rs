@@ -288,6 +288,29 @@ fn an_observer_that_a_pending_change_names_answers_statements() {
     wait_for_statement(&joiner);
 }
 
+#[test]
+#[should_panic(expected = "the admission has run key_command again")]
+fn known_issue_a_joining_node_runs_its_key_command_once() {
+    let network = create_network(1);
+    let member = network.start_ready_nodes(1).remove(0);
+    let address = read_config(&network, 1)["network"]["listen"].take();
+    let address = address.as_str().unwrap();
+    expect_success(&network, &format!("keygen node joiner --address {address} --validators 1"));
+    edit_config(&network, 1, |config| {
+        let config = config.as_object_mut().unwrap();
+        config.retain(|key, _| key != "key_file" && key != "fault_file");
+        let command = json!(["sh", "-c", "echo >> calls; cat joiner.key.json"]);
+        config.insert("key_command".into(), command);
+    });
+    submit_change(&network, &member, "--add joiner.public.json=1");
+    let joiner = network.start_node(1);
+    wait_until(|| {
+        joiner.send_request("/v1/validators", None)["pending_change"]["next_node_index"] == 1
+    });
+    let call_count = fs::read(network.get_path("calls")).unwrap().len();
+    assert_eq!(call_count, 1, "the admission has run key_command again");
+}
+
 /// Adds the joiner `peer` to the configuration of node `index`.
 fn add_peer(network: &TestNetwork, index: usize, peer: usize) {
     let public = crate::support::read_json(network.get_path(&format!("{peer}.public.json")));

@@ -223,3 +223,25 @@ async fn no_cache_may_store_an_answer() {
         assert_eq!(server.get(path).await.headers()["cache-control"], "no-store", "{path}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a receipt's entry has the schema of a submitted payment")]
+async fn known_issue_the_receipt_of_a_transaction_may_have_the_amount_0() {
+    let description = TestServer::start().get_json("/openapi.json").await;
+    let schemas = &description["components"]["schemas"];
+    let entry = schemas["Receipt"].to_string();
+    assert!(schemas["Payment"]["properties"]["amount"]["pattern"].to_string().contains("[1-9]"));
+    assert!(
+        !entry.contains("schemas/Payment\""),
+        "a receipt's entry has the schema of a submitted payment, whose amount is at least 1"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "generators omit an allOf inside a oneOf")]
+async fn known_issue_each_operation_is_described_as_one_object() {
+    let description = TestServer::start().get_json("/openapi.json").await;
+    for variant in description["components"]["schemas"]["Operation"]["oneOf"].as_array().unwrap() {
+        assert!(variant["allOf"].is_null(), "generators omit an allOf inside a oneOf: {variant}");
+    }
+}

@@ -322,3 +322,16 @@ async fn the_operator_is_served_while_public_streams_hold_all_connections() {
     }
     assert_eq!(server.plain.get("/v1/status").await.status(), 200);
 }
+
+#[test]
+#[should_panic(expected = "an expired certificate is accepted")]
+fn known_issue_an_expired_certificate_is_refused() {
+    let (identity, key) = (Identity::generate(), rcgen::KeyPair::generate().unwrap());
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    let certificate = parameters.self_signed(&key).unwrap();
+    std::fs::write(&identity.config.certificate_file, certificate.pem()).unwrap();
+    std::fs::write(&identity.config.key_file, key.serialize_pem()).unwrap();
+    let result = TlsCertificate::read_files(&identity.config);
+    assert!(result.is_err(), "an expired certificate is accepted");
+}

@@ -123,6 +123,11 @@ pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
     let (size, limits) = (pool.state_size, pool.state_limits);
     let state_rows = [
         ("accounts", "Accounts in the finalized state", size.account_count),
+        (
+            "charged_accounts",
+            "Accounts, lanes and signer sets toward max_accounts",
+            size.count_charged_accounts(),
+        ),
         ("max_accounts", "The chain parameter max_accounts", limits.account_count),
         ("unexpired_ids", "Payment ids in the finalized state", size.id_count),
         ("max_unexpired_ids", "The chain parameter max_unexpired_ids", limits.id_count),
