@@ -1,6 +1,6 @@
 # Open: beside a bare quorum, a proposer can omit half of the payments
 
-**Found by** a review (a model) of [the fix for false omissions](false-omissions.md). It has not been tried on processes.
+**Found** as the cost of [the fix for false omissions](false-omissions.md), and listed as a fault by a review (a model). The tolerated omission has not been tried on processes.
 
 **Cause.** Above 32 members, two thirds of the sampled reporters stand for a quorum of holders. With over a sixth of stake unreachable they are none, so `omits_payments` tolerates as many omitted payments as the block holds. A faulty proposer can use that for batches that a quorum does hold, and can raise the count with payments of its own.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Probably, by its logs: it learns one epoch from each refused connection, in 0.6 to 1.2 s. The simulator shows the growth too: 6 slots after 20 changes, 10 after 50, and 25 after 70.
 
-**Fix.** None was attempted.
+**Fix to try.** Send all missing handovers on the refused connection, within a limit on bytes, or dial again at once after a valid one. Neither was attempted.
 
-**Test.** `known_issue_finality_resumes_with_a_wiped_voter_behind_several_handovers` in `slotfin-simulator` has a needed node. No test has an unneeded one: the simulator's checks passed all three of those runs.
+**Test.** `known_issue_finality_resumes_with_a_wiped_voter_behind_several_handovers` in `slotfin-simulator` has a needed node. `known_issue_a_refused_node_gets_one_handover_for_each_connection` in `slotfin-network` shows the cause; a fix by faster dials needs another test.
