@@ -235,7 +235,7 @@ A separate checker, written by models that did not write the node, judged the cl
 
 | Seed | Members, validators | tx/s | Faults | Verdict | Acknowledged payments that expired |
 |--:|---|--:|---|---|---|
-| 7301 | 4, 8 | 60 | mixed, with pruning and many changes | **a wiped node needed 11 slots**, a [known issue](../docs/known-issues.md#changes-of-the-validator-set) | 17 of 20,412, in outages |
+| 7301 | 4, 8 | 60 | mixed, with pruning and many changes | **a wiped node needed 11 slots**, a [known issue](../README.md#known-issues) | 17 of 20,412, in outages |
 | 7302 | 5, 2,000 | 100 | mixed | pass | none |
 | 7303 | 6, 18 | 100 | mixed, with changes | pass | 14 of 18,191, in outages |
 | 7304 | 4, 8 | 300 | mixed, under overload | pass | none |

@@ -20,7 +20,7 @@ What each version added, changed and fixed. The [changelog](../CHANGELOG.md) has
 - Nodes do not vote for a change to an unviable set, and a proposer holds a change back while the new set has no reachable quorum.
 - A fast clock, or a cut-off process beside its replacement, no longer makes a node with less than a third of stake sign twice, apart from the [open cases](../docs/protocol.md#two-processes-with-one-key). After a disk loss a node waits 2 s longer before it signs.
 - Skew below 1 s, a clock step of less than a quorum, and a brief step of all clocks no longer halt the chain. A node 1 to 2 s from the median signs if the quorum needs it.
-- A round may end in the next slot, so finality tolerates more delay, loss and fsync time. The [known issues](../docs/known-issues.md) list the limits.
+- A round may end in the next slot, so finality tolerates more delay, loss and fsync time. The [known issues](../README.md#known-issues) list the limits.
 - Honest nodes agree when every block is a last resort. A ban ends when a change replaces the node's proposal key.
 - `signing_blocker` has the new value `stalled`, and stays `recovering` until the node's first duty.
 - Peers that have seen a replaced process refuse it whatever its start time, until they restart. It exits also after a removal.

@@ -65,7 +65,7 @@ networks and the features, and then the code was frozen for the final checks. No
 | Item | State | Where, or why not |
 |---|---|---|
 | 25,000 words, later set to 30,000 with the new features | **Missed** | `docs/` has about 32,000, or 36,000 with the README and the changelog; it had 42,000 before those features. The runbook, the protocol and the API are the longest pages. Another 2,000 words of `docs/` would have to go. |
-| Known issues out of the README, grouped by cause | Done | The README has about 500 words; [known issues](../docs/known-issues.md) |
+| Known issues out of the README, grouped by cause | Done | The README has about 500 words; [known issues](../README.md#known-issues) |
 | A workaround for each known issue | **Not done** | Deferred. Few rows name one. It needs a tested workaround for each row, or the statement that none exists. |
 | A changelog of versions and upgrade steps, with the fixes in the journal | Done | [The changelog](../CHANGELOG.md), and [the changes in 0.1](changes-in-0.1.md) |
 | Run histories out of the manual | Done | [Black-box runs](black-box-runs.md), [earlier figures](earlier-figures.md). The performance page keeps its comparisons with the last release. |
