@@ -9,7 +9,7 @@ saved addresses, and the live node exited with code 3, also at its next start.
 |---|---|
 | A restored directory with an empty `network.peers` dials nobody | A real restore at a new address finds no peer, and a test with the usual configuration still ends the node. |
 | Peers report whether they have a session with the node | It needs a new message, which older peers lack. |
-| **A process on a restored directory reports the start time 0** | Chosen. Peers of any release treat it as a [restart with a clock that was set back](boot-id-guard.md). |
+| **A process on a restored directory reports a start time before every real one** | Chosen, at first [as 0](bug-restore-test-replaces-restored-node.md). Peers of any release treat it as a [restart with a clock that was set back](boot-id-guard.md). |
 
 **Fix.** Peers defer such a process while the node's last one has a session, and refuse it after 15 s, so the copy exits with code 3. Once the last
 process is gone they accept it, so a real restore finds its peers as before. [Updates read old blocks](bug-update-ignores-damaged-blocks.md), so
@@ -20,3 +20,4 @@ which the runbook says to stop first. If an original only hung and resumes, a pe
 restored node restarts; leases keep the two from conflicting. A copy still takes over at peers to which the live node is not connected.
 
 **Test.** `a_restored_copy_at_a_new_address_replaces_its_node_only_once_that_has_stopped`.
+The resumed original has `known_issue_an_original_that_resumes_does_not_displace_its_restored_replacement`.

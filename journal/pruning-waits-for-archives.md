@@ -43,3 +43,18 @@ missing one, so an unpruned node among pruning ones could never stop. A new mess
 
 `archive_coverage.rs` in `slotfin-storage`, and `pruning_waits_until_an_archive_serves_the_blocks` on a real process. The start on a full disk
 was tried only by hand, on a tmpfs.
+
+## Review of the stop check
+
+A tester (a model) tried to refute that section by reading. **It holds for the [documented set-ups](../docs/operations.md#pruning)**, an archive or two
+unpruned nodes, so the check's answer is no fault.
+
+| Attempt | Result |
+|---|---|
+| The only holder of a block stops while a peer fetches it | The peer answers 503 for that block until the holder returns. Nothing is deleted. |
+| A node stops between a state sync and its first snapshot | It loses that state, but a 200 means that a quorum with the state keeps running. |
+| A removed node stops, and its disk is destroyed | Its check waits for the handover of its blocks. |
+| A node stops during its backfill, and its peers prune those blocks meanwhile | "A refusal would protect nothing" is too strong: a stop far shorter than `retained_blocks` can lose them. But an archive or the second unpruned node still has them. |
+| The disk of the only unpruned node is replaced | `/health` is 200 on pruning nodes, so no signal objects. No history is missing before that, so a rule on missing history would not object either. |
+
+The last two lose history only on a network with one unpruned node and no archive.

@@ -207,6 +207,17 @@ fn the_directory_of_a_member_is_intact_only_for_the_keys_that_wrote_it_last() {
 }
 
 #[test]
+#[should_panic(expected = "a start with other keys has flagged the directory")]
+fn known_issue_other_keys_that_never_become_ready_leave_a_directory_intact() {
+    let ([old, new, _], disk, sets) = (IDENTITIES, create_intact_disk(), make_sets(false));
+    open_directory(&disk).unwrap().bind_to_node(Some(NodeIndex(0))).unwrap();
+    assert_eq!(run_process(&disk, &[old], &sets), None);
+    open_directory(&disk).unwrap().bind_to_identities(vec![new], &sets).unwrap();
+    let flag = run_process(&disk, &[old], &sets);
+    assert_eq!(flag, None, "a start with other keys has flagged the directory");
+}
+
+#[test]
 fn a_running_observer_that_becomes_a_node_has_lost_no_data() {
     let (disk, sets) = (create_intact_disk(), make_sets(false));
     open_directory(&disk).unwrap().bind_to_node(None).unwrap();
