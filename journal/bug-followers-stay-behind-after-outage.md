@@ -11,13 +11,13 @@
 of both rates is unchanged, and a configured `max_history_mbit_s` stays a limit. A node that applies a state now stamps the balances and records that differ from its
 previous one. That is exact for every base up to its old tip. A base within the skipped blocks still gets all balances, because one may have changed and changed back.
 
-Seconds from the end of the pause until the last follower is current. Each is one run of a development build, with 4 nodes, the followers and the load on 4 cores that were over 90% busy.
+Seconds from the end of the pause until the last follower is current. The target is 20. Each figure is one run of a development build, with 4 nodes, the followers and the load on 4 cores that the first run kept over 90% busy.
 
 | | 12 followers, 9,000 tx/s | 20 followers, 3,000 tx/s |
 |---|--:|--:|
 | Before (the tester's runs, of a release build) | over 72 | over 70, with the followers paused instead |
 | With the rates | 22.9 | not run |
-| And the stamps | 18.4 | 11.4 |
+| And the stamps | 18.4, 17.9, 15.0, 18.5 | 11.4, 9.4 |
 
 The tester suggested preferring a pinned state. That was built, and is in the second row: followers that had just applied height 18 then got the pinned 19
 instead of 20, and needed a further round. It was removed with the third row, so that row shows both changes.
