@@ -122,7 +122,9 @@ pub(crate) fn pace_body(state: &SharedState, client: IpAddr, mut response: Respo
     if is_local || exact_bytes.is_some_and(is_unpaced) {
         return response;
     }
-    response.headers_mut().extend(exact_bytes.map(|bytes| (CONTENT_LENGTH, bytes.into())));
+    if let Some(bytes) = exact_bytes {
+        response.headers_mut().insert(CONTENT_LENGTH, bytes.into());
+    }
     let split_chunk = |mut chunk: Bytes| {
         stream::iter(std::iter::from_fn(move || {
             (!chunk.is_empty()).then(|| Ok(chunk.split_to(chunk.len().min(MAX_TURN_BYTES))))

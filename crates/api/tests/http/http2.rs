@@ -59,6 +59,16 @@ async fn one_connection_carries_waits_batches_and_blocks() {
     server.wait_for_metric("slotfin_http_request_bytes", 0).await;
 }
 
+/// `nghttp2`, and so curl and Node.js, reset a stream with two lengths.
+#[tokio::test]
+async fn a_paced_response_declares_its_length_once() {
+    let server = TestServer::with_config(trust_loopback(ApiConfig::default()));
+    server.node.status.send_modify(|status| status.uplink.measured_mbit_s = Some(100));
+    let response = forward_request(&create_client(), &server, 1, "/openapi.json").await;
+    let lengths = Vec::from_iter(response.headers().get_all("content-length").iter().cloned());
+    assert_eq!(lengths, [response.bytes().await.unwrap().len().to_string()]);
+}
+
 #[tokio::test]
 async fn only_the_clients_of_a_trusted_proxy_have_their_own_rates() {
     let max_requests_per_second_per_client = 1.try_into().unwrap();
