@@ -57,6 +57,12 @@ impl SignatureBudget {
     }
 
     pub fn start_check(&mut self, uptime_ms: u64, signature_count: usize) {
+        self.charge_signatures(uptime_ms, signature_count);
+        self.running_count += 1;
+    }
+
+    /// Counts the time of `signature_count` valid signatures toward the rate, unless a core is spare.
+    pub fn charge_signatures(&mut self, uptime_ms: u64, signature_count: usize) {
         if !self.has_spare_core() {
             let rate = (self.usage.core_count * self.default_block_size) as f64 / BLOCK_DIVISOR;
             self.end_ms = self.end_ms.max(uptime_ms as f64) + 1e3 * signature_count as f64 / rate;
@@ -64,7 +70,6 @@ impl SignatureBudget {
                 self.saturation_end_ms = uptime_ms + SATURATION_TIMEOUT_MS;
             }
         }
-        self.running_count += 1;
     }
 
     /// Whether the rate has recently delayed a check.

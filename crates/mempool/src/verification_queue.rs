@@ -1,7 +1,8 @@
 //! Shares the verification of clients' requests by its CPU time.
 //!
 //! A cost is in units of one valid signature. A costly request is verified in parts, so that no task
-//! is long, and the clients take turns between the parts.
+//! is long, and the clients take turns between the parts. A client's weight only predicts its costs, so
+//! it decides the size and the order of its parts, but counts toward no capacity.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +32,10 @@ fn compute_bisection_factor(invalid_count: usize) -> usize {
 
 #[derive(Default)]
 pub(crate) struct VerificationQueue {
+    /// By their weighted costs.
     parts: FairQueue<ClientId, Request>,
+    /// The cost of `parts` if all signatures are valid.
+    queued_cost: usize,
     /// For each divided request by its number, a slot for each part, which is empty until that returns.
     divided: BTreeMap<u64, Vec<Option<Request>>>,
     /// By the client modulo [`WEIGHT_SLOT_COUNT`].
@@ -56,6 +60,7 @@ impl VerificationQueue {
     /// Queues a `request` that has an undecided unit.
     pub fn push_request(&mut self, uptime_ms: u64, mut request: Request) {
         let (client, factor) = (request.client, self.get_factor(uptime_ms, request.client));
+        self.queued_cost += request.estimate_cost();
         // The index of the first unit of each part, and the part's cost.
         let (mut later_parts, mut first_cost) = (Vec::<(usize, usize)>::new(), 0);
         for (index, submission) in request.submissions.iter().enumerate() {
@@ -77,20 +82,26 @@ impl VerificationQueue {
         }
     }
 
-    /// Removes parts until their cost reaches `max_cost`, and returns them with that cost.
+    /// Removes parts until their weighted cost reaches `max_cost`, and returns them with their cost if all
+    /// signatures are valid.
     pub fn pop_parts(&mut self, max_cost: usize) -> (Vec<Request>, usize) {
-        let queued_cost = self.parts.total_cost();
         let parts = self.parts.pop_items(max_cost);
-        (parts, queued_cost - self.parts.total_cost())
+        let cost = parts.iter().map(Request::estimate_cost).sum();
+        self.queued_cost -= cost;
+        (parts, cost)
     }
 
     /// Removes a part that has waited `timeout_ms`, or that exceeds the queue's capacity.
     pub fn shed_part(&mut self, uptime_ms: u64, timeout_ms: u64) -> Option<Request> {
-        self.parts.shed_item(uptime_ms, timeout_ms, MAX_QUEUED_COST)
+        let max_cost = if self.queued_cost > MAX_QUEUED_COST { 0 } else { usize::MAX };
+        let part = self.parts.shed_item(uptime_ms, timeout_ms, max_cost)?;
+        self.queued_cost -= part.estimate_cost();
+        Some(part)
     }
 
-    /// Raises the weight of each client with an invalid signature among the `parts` of one check.
-    pub fn record_check(&mut self, uptime_ms: u64, parts: &[Request]) {
+    /// Raises the weight of each client with an invalid signature among the `parts` of one check. Returns
+    /// the cost of that check's bisection.
+    pub fn record_check(&mut self, uptime_ms: u64, parts: &[Request]) -> usize {
         let count_invalid = |part: &Request| -> usize {
             (part.submissions.iter())
                 .filter(|submission| submission.refusal == Some(Refusal::BadSignature))
@@ -105,6 +116,7 @@ impl VerificationQueue {
             let weight = Weight { client, factor, end_ms: uptime_ms + WEIGHT_TIMEOUT_MS };
             self.weights.insert(client.0 % WEIGHT_SLOT_COUNT, weight);
         }
+        (factor - 1) * parts.iter().filter_map(|part| part.verified_count).sum::<usize>()
     }
 
     /// Takes back a verified or refused `part`. Returns its request once all parts are back.

@@ -145,6 +145,11 @@ impl Request {
         self
     }
 
+    /// The sum of [`Submission::estimate_cost`].
+    pub fn estimate_cost(&self) -> usize {
+        self.submissions.iter().map(Submission::estimate_cost).sum()
+    }
+
     /// The number of entries without a refusal.
     pub fn count_undecided(&self) -> usize {
         let undecided = self.submissions.iter().filter(|submission| submission.refusal.is_none());

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use slotfin_mempool::{
-    Answer, ClientId, Pool, PoolInput, PoolOutput, PoolTask, PoolTime, Refusal, TaskClass,
-    Undecided,
+    Answer, ClientId, CoreUsage, Pool, PoolInput, PoolOutput, PoolTask, PoolTime, Refusal,
+    TaskClass, Undecided,
 };
 use slotfin_types::{Payment, PaymentSignature};
 
@@ -13,11 +13,14 @@ use crate::network::TestNetwork;
 
 /// The CPU time of a signature that bisection must find, with AVX2.
 const INVALID_SIGNATURE_US: u64 = 240;
+const VALID_SIGNATURE_US: u64 = 20;
 
 /// A sole node with one thread for clients' requests, in virtual time.
 struct OneThreadNode {
     pool: Pool,
     uptime_ms: u64,
+    /// The CPU time of each signature in a task.
+    signature_us: u64,
     tasks: VecDeque<PoolTask>,
     /// When the first of `tasks` ends.
     end_ms: Option<u64>,
@@ -27,7 +30,8 @@ struct OneThreadNode {
 impl OneThreadNode {
     fn new() -> Self {
         let pool = TestNetwork::new(1, 262_144).nodes.remove(0).machine.into_inner();
-        Self { pool, uptime_ms: 0, tasks: VecDeque::new(), end_ms: None, answers: BTreeMap::new() }
+        let (uptime_ms, tasks, end_ms, answers) = Default::default();
+        Self { pool, uptime_ms, signature_us: INVALID_SIGNATURE_US, tasks, end_ms, answers }
     }
 
     fn pass_input(&mut self, input: PoolInput) {
@@ -50,7 +54,7 @@ impl OneThreadNode {
             self.uptime_ms += 1;
             self.pass_input(PoolInput::Tick);
             while let Some(task) = self.tasks.front() {
-                let task_us = task.compute_size().signature_count as u64 * INVALID_SIGNATURE_US;
+                let task_us = task.compute_size().signature_count as u64 * self.signature_us;
                 if *self.end_ms.get_or_insert(self.uptime_ms + task_us / 1_000) > self.uptime_ms {
                     break;
                 }
@@ -86,6 +90,53 @@ fn a_flood_of_invalid_signatures_fails_no_payment_of_another_client() {
         let answer = &node.answers[&step];
         assert!(matches!(answer.as_deref(), Ok([Ok(_)])), "payment {step}: {answer:?}");
     }
+}
+
+/// The payments that a client has admitted, of `batch_count` valid batches at intervals of `period_ms`,
+/// after it has sent `forged_count` invalid signatures.
+fn count_admitted(usage: CoreUsage, forged_count: u64, batch_count: u64, period_ms: u64) -> usize {
+    let mut node = OneThreadNode::new();
+    let forged = Vec::from_iter((0..forged_count).map(create_forged_payment));
+    node.pass_input(PoolInput::Submit(batch_count, ClientId(1), forged));
+    node.advance_clock(500);
+    node.signature_us = VALID_SIGNATURE_US;
+    node.pass_input(PoolInput::CoreUsage(usage));
+    for id in 0..batch_count {
+        let payments = (0..1_000).map(|sender| create_payment(sender, 1, 1, id)).collect();
+        node.pass_input(PoolInput::Submit(id, ClientId(1), payments));
+        node.advance_clock(period_ms);
+    }
+    node.advance_clock(1_000);
+    let results = (0..batch_count).flat_map(|id| node.answers[&id].iter().flatten());
+    results.filter(|result| result.is_ok()).count()
+}
+
+#[test]
+fn earlier_invalid_signatures_shorten_no_queue_for_valid_ones() {
+    assert_eq!(count_admitted(CoreUsage::default(), 1_000, 8, 0), 8_000);
+}
+
+#[test]
+fn valid_signatures_take_only_their_own_time_from_the_budget_beside_consensus() {
+    let usage = CoreUsage { core_count: 2, consensus_count: 2 };
+    assert_eq!(count_admitted(usage, 1, 18, 111), 18_000);
+}
+
+#[test]
+fn invalid_signatures_take_their_whole_time_from_the_budget_beside_consensus() {
+    let mut node = OneThreadNode::new();
+    node.pass_input(PoolInput::CoreUsage(CoreUsage { core_count: 1, consensus_count: 1 }));
+    let mut verified_count = 0;
+    for id in 0..80 {
+        let flood = Vec::from_iter((0..1_000).map(create_forged_payment));
+        node.pass_input(PoolInput::Submit(id, ClientId(1), flood));
+        node.advance_clock(100);
+    }
+    for result in node.answers.values().flatten().flatten() {
+        verified_count += u64::from(*result == Err(Refusal::BadSignature));
+    }
+    let busy_ms = verified_count * INVALID_SIGNATURE_US / 1_000;
+    assert!((200..2_000).contains(&busy_ms), "the checks took {busy_ms} of 8,000 ms");
 }
 
 #[test]
