@@ -16,4 +16,4 @@ costly packets in the lower queue would take nearly all of the time instead.
 **Cost.** A burst of control packets beyond 2 ms now yields a quarter of the replica's thread to waiting partials, instead of one input in 65. Each input takes two more reads of the clock.
 The simulator has its own queues, so it runs none of this.
 
-**Test.** The tests of `input_selector.rs`.
+**Test.** `a_sync_answer_does_not_wait_for_the_end_of_a_flood_of_blocks` runs the loop of the chain's thread, and those of `input_selector.rs` check the shares.
