@@ -15,9 +15,9 @@ the pool may still admit it. Also:
 - A block no longer builds the statuses of all waits at once (240 bytes an id, against a lease of 112). A waiter gets a reference
   to the block, and builds them when it runs.
 
-Rejected: leasing the items from the memory for bodies, which would have cut the payments that one client can have in progress to a quarter.
+Rejected: leasing the items only from the memory for bodies, which would have cut the payments that one client can have in progress to a quarter.
 
-**Cost.** None for a single payment, which leases nothing. A batch takes one more lease. On a machine of 1 GiB, one client can have 49 full
-batches in progress instead of 30, but only 2 while connections take all of their share. A node holds 22% fewer awaited ids.
+**Cost.** None for a single payment, which leases nothing. A batch takes one more lease. On a machine of 1 GiB, one client can have about 58 full
+batches in progress instead of 30, and [11 while connections take all of their share](bug-connections-exclude-batches.md). A node holds 22% fewer awaited ids.
 
 **Test.** `each_item_of_a_batch_counts_toward_the_memory_however_short_it_is`.

@@ -143,6 +143,21 @@ impl Limits {
         (byte_count > COVERED_ITEM_BYTES).then(lease).transpose()
     }
 
+    /// [`Self::lease_item_memory`], or else a lease of the memory for bodies, which connections cannot take.
+    pub(crate) fn lease_batch_memory(
+        &self,
+        client: IpAddr,
+        byte_count: usize,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Option<Lease>> {
+        self.lease_item_memory(client, byte_count, eviction_signal).or_else(|refusal| {
+            let capacity = Capacity::new(self.memory.body_bytes);
+            let lease =
+                self.bodies.acquire_lease(client, byte_count, capacity, Some(eviction_signal));
+            lease.map(Some).ok_or(refusal)
+        })
+    }
+
     pub(crate) fn count_streams(&self) -> usize {
         self.streams.get_used_bytes() / RANK_UNIT_BYTES
     }

@@ -23,7 +23,7 @@ pub(crate) struct MemoryLimits {
     pub(crate) request_bytes: usize,
     /// Beyond `request_bytes`, for responses and for monitoring.
     pub(crate) reserve_bytes: usize,
-    /// For the bodies of batches.
+    /// For the bodies of batches, and for their items beyond `request_bytes`.
     pub(crate) body_bytes: usize,
     /// For large response chunks.
     pub(crate) buffer_bytes: usize,

@@ -286,6 +286,19 @@ async fn each_item_of_a_batch_counts_toward_the_memory_however_short_it_is() {
     }
 }
 
+/// The 80 connections leave 128 KiB of the memory for requests, and the batch takes 250 KiB.
+#[tokio::test]
+async fn a_batch_is_admitted_while_streams_hold_all_connections() {
+    let (server, mut sockets) = (start_server(), Vec::new());
+    for host in [2, 3].repeat(40) {
+        let mut socket = send_from_host(&server, host, "GET /v1/events HTTP/1.1\r\n\r\n").await;
+        socket.read_u8().await.unwrap();
+        sockets.push(socket);
+    }
+    let body = serde_json::to_vec(&vec![create_payment(1, 0); 200]).unwrap();
+    assert_eq!(server.post("/v1/payments/batch", body).await.status(), 200);
+}
+
 /// Stalls the look-ups of an id until it is dropped, so that the server of a failed test can stop.
 struct LookupStall<'a>(&'a FakeNode);
 
