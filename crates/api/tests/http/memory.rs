@@ -101,6 +101,8 @@ async fn large_request_heads_are_bounded_and_the_largest_client_gives_way() {
         }
     }
     assert!(is_answered(4).await, "the heads of other clients have excluded one");
+    // One more asks for the metrics.
+    wait_until(async || read_metric(&server, "slotfin_http_connections").await <= 22).await;
     let large_body = serde_json::to_vec(&vec![create_payment(1, 0); 100]).unwrap();
     assert_eq!(server.post("/v1/payments/batch", large_body).await.status(), 200);
     assert_eq!(server.get("/v1/blocks/0").await.json::<BlockResponse>().await.unwrap().height.0, 0);
@@ -171,6 +173,12 @@ async fn connect_from_host(server: &TestServer, host: u8) -> tokio::net::TcpStre
     socket.connect(server.address).await.unwrap()
 }
 
+async fn read_metric(server: &TestServer, name: &str) -> usize {
+    let metrics = server.get("/metrics").await.text().await.unwrap();
+    let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap().parse().unwrap()
+}
+
 async fn send_from_host(server: &TestServer, host: u8, request: &str) -> tokio::net::TcpStream {
     let mut socket = connect_from_host(server, host).await;
     socket.write_all(request.as_bytes()).await.unwrap();
@@ -189,12 +197,7 @@ async fn the_waits_and_streams_of_two_clients_exclude_no_third() {
         for host in [2, 3].repeat(MAX_CONNECTIONS) {
             sockets.push(send_from_host(&server, host, &request).await);
         }
-        let count_open = async || {
-            let metrics = server.get("/metrics").await.text().await.unwrap();
-            let value = metrics.lines().find_map(|line| line.strip_prefix(metric));
-            value.unwrap().trim().parse::<usize>().unwrap()
-        };
-        wait_until(async || count_open().await > MAX_CONNECTIONS).await;
+        wait_until(async || read_metric(&server, metric).await > MAX_CONNECTIONS).await;
         for _ in 0..10 {
             let mut socket = send_from_host(&server, 4, "GET /v1/events HTTP/1.1\r\n\r\n").await;
             let mut status_line = [0; 12];
