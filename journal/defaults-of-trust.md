@@ -51,3 +51,14 @@ file that moves to another chain needs `--chain-id` once. The state directory gr
 `a_wallet_notices_another_chain_and_repeats_no_name_there`, `a_result_that_only_one_node_has_is_undecided_if_another_denies_it` and
 `a_receipt_is_not_compared_with_a_part_of_an_order`. The limits have `known_issue_the_only_node_fakes_a_success_without_genesis` and
 `known_issue_a_file_that_was_paid_without_a_lane_and_has_no_marker_is_paid_again`.
+
+## Review
+
+A tester (a model) tried to refute these decisions.
+
+- **2 was wrong as built.** One node decided the result beside a healthy one in [four ways](bug-one-node-decides-beside-honest-one.md), which are fixed.
+- **The limit of a single URL holds for a first command,** and covers failures too: that node can fake exit code 1 even with `--genesis`, which proves only a success.
+  For later commands it is a choice, as the table says: a verified receipt of a payment that the command has just sent needs no old block.
+- **The libraries still believe one node beside an honest one.** After a false `expired`, a program that signs a replacement pays twice. No argument here excludes a fix.
+  `known_issue_a_settlement_believes_one_node_beside_an_honest_one` shows it.
+- **1, 3, 4 and 5** were only read. No counterexample was found beyond the limits that they state.

@@ -16,7 +16,8 @@ const POLLS_PER_SLOT: u32 = 8;
 
 impl Client {
     /// Whether fewer than two nodes confirm a finalized result, and one denies it. `has_result` asks a
-    /// client of one node. A node that fails or lags denies nothing, so one healthy node suffices.
+    /// client of one node. A node that fails or lags denies nothing, so one healthy node suffices. One
+    /// of another chain denies every result, unless the options have a `chain_id`.
     pub async fn is_result_disputed(
         &self,
         has_result: impl AsyncFn(&Self) -> Result<bool, ClientError>,
@@ -40,14 +41,20 @@ impl Client {
         is_denied
     }
 
-    /// `false` only once this client's node has finalized the slot in which the question began.
+    /// On this chain, `false` only once this client's node has finalized the slot in which the question began.
     async fn poll_result(
         &self,
         has_result: &impl AsyncFn(&Self) -> Result<bool, ClientError>,
     ) -> Option<bool> {
         let mut first_slot = None;
         loop {
-            let status = self.get_node_status().await.ok()?;
+            let status = match self.get_node_status().await {
+                // Only the first node to answer has chosen the chain, so it could silence all others.
+                Err(ClientError::WrongChain { .. }) if self.options.chain_id.is_none() => {
+                    return Some(false);
+                }
+                result => result.ok()?,
+            };
             if has_result(self).await.ok()? {
                 return Some(true);
             } else if !status.is_ready() || status.is_stale {

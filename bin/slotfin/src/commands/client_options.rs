@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotfin_client::{Client, ClientOptions};
+use slotfin_client::{Client, ClientOptions, SubmitError};
 use slotfin_types::{
     Hash, PaymentId,
     api::{PaymentResponse, PaymentStatus},
@@ -127,4 +127,12 @@ pub async fn cross_check_status(client: &Client, response: PaymentResponse) -> P
         ),
         false => response,
     }
+}
+
+/// [`cross_check_status`] for the result of a submission.
+pub async fn cross_check_result(
+    client: &Client,
+    result: Result<PaymentResponse, SubmitError>,
+) -> Result<PaymentResponse, SubmitError> {
+    Ok(cross_check_status(client, result?).await)
 }

@@ -9,7 +9,7 @@ use slotfin_types::{
 };
 
 use crate::commands::{
-    client_options::{cross_check_status, report_undecided},
+    client_options::{cross_check_result, report_undecided},
     transaction::{SettlementOptions, SigningAttempts, TransactionCommand},
 };
 
@@ -83,7 +83,9 @@ impl PlainPayment {
             } else {
                 sending.await
             };
-            let PaymentIdentity::NewExpirySlot(_) = self.identity else { break result };
+            let PaymentIdentity::NewExpirySlot(_) = self.identity else {
+                break cross_check_result(client, result).await;
+            };
             let is_own =
                 async |client: &Client| client.is_payment_signature_finalized(&signed).await;
             if let Some(result) = attempts.confirm_signature(client, result, is_own).await {
@@ -95,7 +97,7 @@ impl PlainPayment {
                 output.print_payment(&report_undecided(id, cause), true)
             }
             result => {
-                let response = cross_check_status(client, result?).await;
+                let response = result?;
                 output.print_payment(
                     &response,
                     self.needs_wait() || response.status == PaymentStatus::Unknown,

@@ -9,7 +9,10 @@ use slotfin_types::{
     api::{PaymentResponse, PaymentStatus},
 };
 
-use crate::commands::{client_options::report_undecided, state_directory::StateDirectory};
+use crate::commands::{
+    client_options::{cross_check_result, report_undecided},
+    state_directory::StateDirectory,
+};
 
 /// The ids that one command signs at most.
 const MAX_ATTEMPT_COUNT: u32 = 6;
@@ -51,8 +54,8 @@ impl SigningAttempts {
         bail!("equal commands have used the ids of the next {MAX_EXPIRY_OFFSET} expiry slots")
     }
 
-    /// `result`, in which `finalized` counts only with this command's signature. `None` if the command
-    /// must sign another id.
+    /// `result` after a cross-check, in which `finalized` counts only with this command's signature.
+    /// `None` if the command must sign another id.
     pub async fn confirm_signature(
         &mut self,
         client: &Client,
@@ -60,14 +63,24 @@ impl SigningAttempts {
         is_signature_finalized: impl AsyncFn(&Client) -> Result<bool, ClientError>,
     ) -> Option<Result<PaymentResponse, SubmitError>> {
         let Ok(PaymentResponse { id, status: PaymentStatus::Finalized, .. }) = result else {
-            return Some(result);
+            return Some(cross_check_result(client, result).await);
         };
-        let is_preempted = async |node: &Client| Ok(!is_signature_finalized(node).await?);
+        // A node without the id fails to give a receipt, so only its status denies the signature.
+        let has_signature = async |node: &Client, is_own: bool| {
+            Ok(node.get_payment_status(id).await?.status == PaymentStatus::Finalized
+                && is_signature_finalized(node).await? == is_own)
+        };
         match is_signature_finalized(client).await {
-            Ok(true) => Some(result),
-            Ok(false) if client.is_result_disputed(is_preempted).await => {
-                Some(Ok(report_undecided(id, "the nodes show different signatures of this id")))
+            Ok(is_own)
+                if client
+                    .is_result_disputed(async |node| has_signature(node, is_own).await)
+                    .await =>
+            {
+                let cause =
+                    "one node reports a finalized signature, but another denies it; check --node";
+                Some(Ok(report_undecided(id, cause)))
             }
+            Ok(true) => Some(result),
             Ok(false) if self.preempted_count + 1 < MAX_ATTEMPT_COUNT => {
                 self.preempted_count += 1;
                 eprintln!("payment {id} is that of an equal command, so this one signs another");

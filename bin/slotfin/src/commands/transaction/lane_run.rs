@@ -153,6 +153,13 @@ impl<'a> LaneRun<'a> {
             }
             result = Err(LaneError::Undecided(message));
         }
+        if let Err(LaneError::Rejected(rejection)) = &result
+            && self.is_rejection_disputed().await
+        {
+            result = Err(LaneError::Undecided(format!(
+                "one node reports \"{rejection}\", but another denies it; check --node"
+            )));
+        }
         if let Ok(LaneProgress { height, .. }) = result {
             let height = (!is_repetition).then_some(height);
             check_requested_state(self.client, self.sender, self.operations, height).await?;
@@ -160,6 +167,20 @@ impl<'a> LaneRun<'a> {
         let summary =
             Summary::new(totals, self.writer.get_progress(), self.operations, result.err());
         self.options.output.print_verdict(&summary, &summary.format_text(), summary.to_exit_code())
+    }
+
+    /// Whether another node shows more rows, or another status of the transaction that has failed.
+    async fn is_rejection_disputed(&self) -> bool {
+        let (position, response) = (self.get_position(), self.writer.get_rejection_status());
+        let has_rejection = async |node: &Client| {
+            if let Some(response) = response
+                && node.get_payment_status(response.id).await?.status != response.status
+            {
+                return Ok(false);
+            }
+            Ok(node.get_lane(self.sender, position.lane, Height(0)).await?.count <= position.count)
+        };
+        self.client.is_result_disputed(has_rejection).await
     }
 
     async fn report_progress(&self) {

@@ -28,7 +28,7 @@ pub use self::{
     options::{SettlementOptions, TransactionCommand, TransactionOptions, refuse_flags},
     summary::{describe_operation, sum_amounts},
 };
-use super::client_options::{cross_check_status, report_undecided};
+use super::client_options::report_undecided;
 
 /// [`send_operations`], unless `options` are a usage error.
 pub fn run_transaction(
@@ -101,7 +101,7 @@ async fn settle_without_lane(
     };
     let response = match result {
         Err(SubmitError::Undecided(id, cause)) => report_undecided(id, cause),
-        result => cross_check_status(client, result?).await,
+        result => result?,
     };
     if response.status == PaymentStatus::Finalized {
         check_requested_state(client, signer.get_account(), operations, response.height).await?;
