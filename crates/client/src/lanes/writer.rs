@@ -87,7 +87,7 @@ struct Failure {
     /// Whether a new transaction would fail too.
     is_lasting: bool,
     /// The transaction's terminal status, unless it was refused or never sent.
-    status: Option<PaymentResponse>,
+    status: Option<Box<PaymentResponse>>,
 }
 
 impl Failure {
@@ -269,7 +269,7 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
             if let Some(Failure { rejection, status, .. }) = &failure {
                 let open = Vec::from_iter(self.state.lock().open_transactions.values().cloned());
                 if open.is_empty() {
-                    self.state.lock().rejection_status = *status;
+                    self.state.lock().rejection_status = status.as_deref().copied();
                     return Err(LaneError::Rejected(rejection.clone()));
                 }
                 join_all(open.iter().map(|transaction| self.wait_for_transaction(transaction)))
@@ -466,7 +466,7 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
         // An earlier decline is that of an equal id from another writer. Its cause may be gone.
         let failure = Failure::new(start_index, message, height > round_start.height)
             .with_decline(response.decline_code, response.operation_index);
-        Err(Failure { status: Some(response), ..failure })
+        Err(Failure { status: Some(response.into()), ..failure })
     }
 
     fn convert_refusal(
