@@ -58,6 +58,8 @@ pub enum ChainInput {
     Finality(NodeIndex, Box<crate::VerifiedFinality>),
     /// Asks each reachable member which members it reaches.
     QuerySessions(SessionSender),
+    /// The process is about to exit, so the stop checks of its peers must no longer count it.
+    BeginShutdown,
     /// Missing blocks, from [`crate::ChainView::read_missing_blocks`].
     ArchivedBlocks(crate::backfill::archive::ArchivedBlocks),
     /// A job ended.

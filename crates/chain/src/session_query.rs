@@ -24,6 +24,7 @@ pub(crate) struct SessionQuery {
     query_times: BTreeMap<NodeIndex, UnixMs>,
     /// Dropped after the last answer.
     sender: Option<SessionSender>,
+    is_stopping: bool,
 }
 
 fn list_reachable_members(context: &Context) -> Bitfield {
@@ -33,8 +34,16 @@ fn list_reachable_members(context: &Context) -> Bitfield {
 }
 
 impl SessionQuery {
+    /// A shutdown can outlast this node's notice, and a peer counts a silent node as stopped.
+    pub fn stop_answering(&mut self) {
+        self.is_stopping = true;
+    }
+
     /// `Topic::Blocks` does not wait behind a sync.
     pub fn answer_query(&mut self, context: &mut Context, peer: NodeIndex, id: u64) {
+        if self.is_stopping {
+            return;
+        }
         self.query_times.insert(peer, context.now);
         let answer = Message::SessionAnswer((id, list_reachable_members(context)));
         context.send_message(peer, Topic::Blocks, answer);

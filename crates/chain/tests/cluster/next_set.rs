@@ -206,6 +206,31 @@ fn of_two_session_queries_the_later_one_sees_the_other_until_its_notice_ends() {
     }
 }
 
+/// Node 0 has passed its stop check, and is stopped only after node 1 has asked a slot later.
+#[test]
+#[should_panic(expected = "the check of node 1 counts on a node that may stop")]
+fn known_issue_a_stop_check_protects_a_stop_that_comes_a_slot_later() {
+    let mut cluster = Cluster::new(1, 2);
+    let [_, answer] = [0, 1].map(|index| {
+        let (sender, mut answers) = tokio::sync::mpsc::unbounded_channel();
+        cluster.pass_input(index, ChainInput::QuerySessions(sender));
+        cluster.run_for(SLOT_MS);
+        answers.try_recv().unwrap()
+    });
+    assert!(answer.may_be_stopping, "the check of node 1 counts on a node that may stop");
+}
+
+#[test]
+fn a_node_that_shuts_down_answers_no_session_query() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.pass_input(1, ChainInput::BeginShutdown);
+    let (sender, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    cluster.pass_input(0, ChainInput::QuerySessions(sender));
+    cluster.run_for(SLOT_MS);
+    let peers = std::iter::from_fn(|| Some(answers.try_recv().ok()?.peer));
+    assert_eq!(Vec::from_iter(peers), [NodeIndex(2)]);
+}
+
 /// Node 1 has accepted the change and answers probes, but holds no block and receives none.
 #[test]
 #[should_panic(expected = "the chain was handed to a set that cannot finalize")]
