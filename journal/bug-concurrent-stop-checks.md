@@ -28,3 +28,8 @@ The wire is unchanged. A query of 0.2.0 is a notice too, but that release ignore
 
 **Tests.** `permissions_of_competing_nodes_are_at_least_half_a_slot_apart`, `of_two_session_queries_the_later_one_sees_the_other_until_its_notice_ends`,
 `a_needed_peer_that_keeps_asking_for_its_own_stop_forbids_this_one`.
+
+## Review of these arguments
+
+By a tester (a model). "Only a late stop is unprotected" was false: a timely SIGTERM was too, beside [a slow client](bug-stopping-node-counts-for-stop-check.md). Both limits hold
+for a check that the caller cannot release. `known_issue_a_stop_check_protects_a_stop_that_comes_a_slot_later` shows the first.

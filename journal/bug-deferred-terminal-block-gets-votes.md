@@ -31,3 +31,12 @@ be left to removed nodes, and expire if those were stopped early.
 
 **Tests.** `a_deferred_terminal_block_gets_a_vote_only_once_a_third_of_stake_names_it`, `a_restart_keeps_the_promise_to_defer_a_change`,
 `a_proposer_holds_a_change_back_while_a_needed_node_reports_that_it_cannot_sign`.
+
+## Review of these arguments
+
+By a tester (a model).
+
+- **The models: the claim holds for safety.** A withheld block equals one that arrives later, which the voting model allows, and a restored lock bypasses the rule. The activation model's `may_vote` is weaker than the rule. No model covers the progress of a pre-vote with a withheld block; only the replica's test and the simulator do.
+- **The new set's failure, the sixth, and the rollback: not refuted.**
+- **The promise: refuted in part.** A crash or a cut of the removed holders has the same effect as an early stop. And the five blocks are a choice: a promise until the batch's expiry would close that case, and let one stuck batch defer the rotation of a leaked key for up to 150 slots. See `known_issue_a_payment_of_a_deferral_survives_a_late_handover_and_an_early_stop`.
+- **A lead.** A node counts itself for the next set even with the `data_loss` flag, and one node of three is a third of stake. 738 simulated wipes around a removal gave no halt.

@@ -33,3 +33,8 @@ A new machine, or one without `audit_log`, still has only genesis unless it is g
 **Related limits.** The TypeScript verifier skips proofs of possession. It accepts a set only from the trusted genesis, which nodes check, or from a handover that two thirds of stake finalized, and honest nodes verify those proofs before they vote. A rogue key thus needs a quorum that could forge the receipt anyway. The API has no authentication, the prover's cost is not enforced, and there are no fees or slashing: each would be a new feature, and no promise rests on them.
 
 **Tests.** `retired_keys_forge_nothing_once_a_verifier_has_seen_a_block_of_a_day_later` in `slotfin-client`, and its counterparts for the command line and TypeScript. `a_node_that_loses_its_data_dir_still_knows_that_the_first_keys_are_retired` on processes. `known_issue_retired_keys_forge_no_history_for_a_node_without_a_checkpoint` in `slotfin-chain` shows the limit.
+
+## Review of this argument
+
+By a tester (a model). Not refuted for a reader with only genesis. The cost was understated: a node cannot tell a reversed handover from a forged chain either, so its own checkpoint
+[kept it out of a recovered network](bug-own-checkpoint-blocks-recovery.md). A damaged file refuses the start, which the manual now says.

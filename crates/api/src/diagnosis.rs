@@ -154,7 +154,8 @@ fn diagnose_status(
         let message = format!(
             "the sync at height {height} makes no progress: no connected peer serves the blocks \
              or a snapshot; connect a node that has this history or, if the other nodes finalize and \
-             all have pruned it, move the contents of data_dir away"
+             all have pruned it, move the contents of data_dir away; if the last block of an epoch is \
+             lost on all nodes, see `slotfin reject-handover` in docs/runbook.md"
         );
         ("history_unavailable", message)
     } else if status.sync_progress.is_some() && !is_backfilling(status) {

@@ -18,13 +18,22 @@ use crate::{NodeConfig, membership::read_handovers};
 #[derive(Clone)]
 pub(crate) struct OwnCheckpoint(Option<mpsc::SyncSender<()>>);
 
-/// Extends `sets` by the later of `handovers`, as far as they continue it and are not rejected.
-fn extend_sets(
+fn find_path(config: &NodeConfig) -> Option<PathBuf> {
+    let audit_log = config.audit_log.as_ref().filter(|path| path.is_file() || !path.exists());
+    audit_log.map(|path| path.with_extension("checkpoint.json"))
+}
+
+/// Extends `sets` by the later handovers of the node's own checkpoint, as far as they continue it and
+/// `store` has not rejected them. Returns all handovers of that file.
+pub fn load_own_checkpoint(
+    config: &NodeConfig,
     sets: &ValidatorSets,
-    handovers: &[Handover],
     store: &EpochStore,
-) -> anyhow::Result<()> {
-    for (epoch, handover) in (1..).map(Epoch).zip(handovers) {
+) -> anyhow::Result<Vec<Handover>> {
+    let Some(path) = find_path(config).filter(|path| path.exists()) else { return Ok(Vec::new()) };
+    let handovers = read_handovers(&path)
+        .with_context(|| format!("cannot load the node's own checkpoint {}", path.display()))?;
+    for (epoch, handover) in (1..).map(Epoch).zip(&handovers) {
         match sets.get_for_epoch(epoch) {
             Some(known) if *known.get_anchor_header() == handover.header => {}
             None if !store.is_rejected(handover.header.compute_root())? => {
@@ -36,7 +45,7 @@ fn extend_sets(
             _ => break,
         }
     }
-    Ok(())
+    Ok(handovers)
 }
 
 fn write_handovers(path: &Path, handovers: &[Arc<Handover>]) -> io::Result<()> {
@@ -74,18 +83,9 @@ impl OwnCheckpoint {
         sets: &ValidatorSets,
         directory: &DataDirectory,
     ) -> anyhow::Result<Self> {
-        let audit_log = config.audit_log.as_ref().filter(|path| path.is_file() || !path.exists());
-        let Some(path) = audit_log.map(|path| path.with_extension("checkpoint.json")) else {
-            return Ok(Self(None));
-        };
-        let handovers = match path.exists() {
-            true => read_handovers(&path).with_context(|| {
-                format!("cannot load the node's own checkpoint {}", path.display())
-            })?,
-            false => Vec::new(),
-        };
+        let Some(path) = find_path(config) else { return Ok(Self(None)) };
         let stored_epoch = sets.get_latest().epoch;
-        extend_sets(sets, &handovers, &EpochStore::new(directory))?;
+        let handovers = load_own_checkpoint(config, sets, &EpochStore::new(directory))?;
         let epoch = sets.get_latest().epoch;
         if epoch > stored_epoch {
             tracing::warn!(

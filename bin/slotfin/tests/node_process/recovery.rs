@@ -394,6 +394,7 @@ fn a_node_that_loses_its_data_dir_still_knows_that_the_first_keys_are_retired() 
     wait_until(|| network.get_path("audit.checkpoint.json").exists());
     drop(nodes);
     edit_config(&network, 1, |config| config["data_dir"] = json!("new-data"));
+    expect_failure(&network, "accept-checkpoint genesis --config 1.toml", "proves epoch 1");
     let node = network.start_node(1);
     assert_eq!(wait_for_value(|| get_status(&node)["epoch"].as_u64()), 1);
 }
