@@ -52,6 +52,8 @@ pub struct DataDirectory {
     pub(crate) genesis_account_count: u32,
     pub(crate) account_keys: Arc<AccountKeys>,
     record: Arc<Mutex<NodeRecord>>,
+    /// See [`DataDirectory::bind_to_identities`]. While it is set, only this process has the flag.
+    unrecorded_identities: Arc<Mutex<Option<Vec<NodeIdentity>>>>,
     /// Until it is set, changes of `record` stay in memory.
     is_initialized: Arc<AtomicBool>,
     /// The round of the lock that this process has last fsynced, for [`WatermarkFile`].
@@ -285,6 +287,7 @@ impl DataDirectory {
             genesis_account_count: spec.genesis.account_count as u32,
             account_keys: Arc::default(),
             record: Arc::default(),
+            unrecorded_identities: Arc::default(),
             is_initialized: Arc::default(),
             saved_lock_round: Arc::default(),
             pruning_limit: Arc::new(u64::MAX.into()),
@@ -331,21 +334,56 @@ impl DataDirectory {
 
     /// Records the `identities` that this process holds. It sets the `data_loss` flag unless the
     /// directory proves that one of them wrote it last.
+    ///
+    /// Keys without an index in `sets` sign no vote. So a member's directory stays intact for that
+    /// member until they get an index, the flag changes, or the target round is raised.
     pub fn bind_to_identities(
         &self,
         identities: Vec<NodeIdentity>,
         sets: &ValidatorSets,
     ) -> Result<()> {
+        let mut unrecorded = self.unrecorded_identities.lock();
         let record = self.record.lock().clone();
         let is_own = identities.iter().any(|identity| record.identities.contains(identity))
             || self.has_last_vote_of(&identities, &record, sets)?;
+        if is_own && unrecorded.is_none() {
+            return self.update_record(|record| record.identities = identities);
+        }
+        if record.data_loss.is_none() && unrecorded.is_none() {
+            tracing::warn!("data_dir was last used with other keys, or by a follower");
+        }
+        let indexes = sets.map_identities();
+        let has_index = identities.iter().any(|identity| indexes.contains_key(identity));
+        *unrecorded = Some(identities);
+        drop(unrecorded);
+        if has_index || self.get_member_owner().is_none() {
+            self.record_identities()?;
+        }
+        Ok(())
+    }
+
+    /// Durably records the unrecorded identities, if there are any, and their flag.
+    pub(crate) fn record_identities(&self) -> Result<()> {
+        self.update_flag(|_| {})
+    }
+
+    /// Applies `update` to the flag of this process, and saves the result with its identities.
+    fn update_flag(&self, update: impl FnOnce(&mut Option<DataLoss>)) -> Result<()> {
+        let mut unrecorded = self.unrecorded_identities.lock();
         self.update_record(|record| {
-            if !is_own && record.data_loss.is_none() {
-                tracing::warn!("data_dir was last used with other keys, or by a follower");
-                record.data_loss = Some(DataLoss::Replaced);
+            if let Some(identities) = unrecorded.clone() {
+                record.identities = identities;
+                record.data_loss.get_or_insert(DataLoss::Replaced);
             }
-            record.identities = identities;
-        })
+            update(&mut record.data_loss);
+        })?;
+        *unrecorded = None;
+        Ok(())
+    }
+
+    /// The recorded owner, if that is a node with a known index.
+    fn get_member_owner(&self) -> Option<NodeIndex> {
+        self.record.lock().owner.filter(|owner| ![OBSERVER, Self::UNKNOWN_OWNER].contains(owner))
     }
 
     /// Whether one of `identities` was the owner in the epoch of the last vote, and no other node has
@@ -423,21 +461,21 @@ impl DataDirectory {
 
     /// Durably removes the recorded owner if it is a node that satisfies `predicate`.
     pub fn clear_owner_if(&self, predicate: impl FnOnce(NodeIndex) -> bool) -> Result<()> {
-        self.update_record(|record| {
-            record.owner.take_if(|owner| {
-                ![OBSERVER, Self::UNKNOWN_OWNER].contains(owner) && predicate(*owner)
-            });
-        })
+        if self.get_member_owner().is_some_and(predicate) {
+            self.update_record(|record| record.owner = None)?;
+        }
+        Ok(())
     }
 
     /// The `data_loss` flag (L4). Opening the [`ChainStore`] can also set it.
     pub fn get_data_loss(&self) -> Option<DataLoss> {
-        self.record.lock().data_loss
+        let unrecorded = self.unrecorded_identities.lock();
+        self.record.lock().data_loss.or(unrecorded.as_ref().map(|_| DataLoss::Replaced))
     }
 
     /// Durably sets or clears the `data_loss` flag.
     pub fn set_data_loss(&self, data_loss: Option<DataLoss>) -> Result<()> {
-        self.update_record(|record| record.data_loss = data_loss)
+        self.update_flag(|flag| *flag = data_loss)
     }
 
     /// Clears the `data_loss` flag on an operator's word that the chain continues from the block

@@ -206,15 +206,57 @@ fn the_directory_of_a_member_is_intact_only_for_the_keys_that_wrote_it_last() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a start with other keys has flagged the directory")]
-fn known_issue_other_keys_that_never_become_ready_leave_a_directory_intact() {
+/// A disk that is intact for the first identity, and its directory in a process with the second, which
+/// has no index.
+fn start_with_unknown_keys() -> (MemoryDisk, DataDirectory) {
     let ([old, new, _], disk, sets) = (IDENTITIES, create_intact_disk(), make_sets(false));
     open_directory(&disk).unwrap().bind_to_node(Some(NodeIndex(0))).unwrap();
     assert_eq!(run_process(&disk, &[old], &sets), None);
-    open_directory(&disk).unwrap().bind_to_identities(vec![new], &sets).unwrap();
-    let flag = run_process(&disk, &[old], &sets);
+    let directory = open_directory(&disk).unwrap();
+    directory.bind_to_identities(vec![new], &sets).unwrap();
+    assert_eq!(directory.get_data_loss(), Some(DataLoss::Replaced));
+    (disk, directory)
+}
+
+#[test]
+fn other_keys_that_never_become_ready_leave_a_directory_intact() {
+    let ([old, new, _], (disk, directory)) = (IDENTITIES, start_with_unknown_keys());
+    directory.bind_to_identities(vec![new], &make_sets(false)).unwrap();
+    WatermarkFile::open(&directory).unwrap().save(Watermarks::from_open_slot(Slot(9))).unwrap();
+    drop(directory);
+    let flag = run_process(&disk.copy_deep(), &[old], &make_sets(false));
     assert_eq!(flag, None, "a start with other keys has flagged the directory");
+    for is_rotated in [false, true] {
+        let flag = run_process(&disk.copy_deep(), &[new], &make_sets(is_rotated));
+        assert_eq!(flag, Some(DataLoss::Replaced));
+    }
+}
+
+#[test]
+fn other_keys_that_get_an_index_or_become_ready_take_a_directory_from_its_member() {
+    let ([old, new, _], replaced) = (IDENTITIES, Some(DataLoss::Replaced));
+    let save_round = |directory: &DataDirectory, epoch| {
+        let target_round = Epoch(epoch).get_vote_round(Slot(9));
+        WatermarkFile::open(directory)?.save(Watermarks { target_round, ..Watermarks::default() })
+    };
+    type Step<'a> = &'a dyn Fn(&DataDirectory) -> Result<()>;
+    // A step of the process with the new keys, and the flag at their next start.
+    let cases: [(Step, _); 5] = [
+        (&|directory| directory.bind_to_identities(vec![new], &make_sets(true)), replaced),
+        (&|directory| save_round(directory, 0), replaced),
+        (&|directory| save_round(directory, 1), replaced),
+        (&|directory| directory.set_data_loss(replaced), replaced),
+        (&|directory| directory.set_data_loss(None), None),
+    ];
+    for (index, (run_step, expected)) in cases.into_iter().enumerate() {
+        let (disk, directory) = start_with_unknown_keys();
+        run_step(&directory).unwrap();
+        drop(directory);
+        let flags = [(old, false), (new, true)].map(|(identity, is_rotated)| {
+            run_process(&disk.copy_deep(), &[identity], &make_sets(is_rotated))
+        });
+        assert_eq!(flags, [replaced, expected], "case {index}");
+    }
 }
 
 #[test]
