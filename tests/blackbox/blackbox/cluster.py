@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from .backups import StateSources, list_state_sources
 from .history import History
 from .processes import (
     CommandError,
@@ -35,8 +36,6 @@ from .records import (
 
 UPLOAD_MBIT_S = 1000
 STOP_TIMEOUT_MS = 15_000
-# The documented result between a state sync and the next snapshot. The node gets an empty disk.
-STATELESS_BACKUP_REFUSAL = "has no snapshot from that height on"
 
 
 class OldDisk(NamedTuple):
@@ -231,7 +230,10 @@ class Cluster:
                 await asyncio.to_thread(copy_live_directory, data_directory, staging_directory)
                 return disk
             has_started = (data_directory / "node-record").exists()
-            if not has_started or not await self._run_command(node, "backup", backup_directory):
+            sources = self._list_state_sources(node)
+            if not has_started or not await self._run_command(
+                node, "backup", backup_directory, sources=sources
+            ):
                 return None
         # Restore late, with the node's latest keys. Each command takes as long as the backup.
         await sleep_until(fault.start_ms - 4 * (get_time_ms() - disk.backup_ms) - 1000)
@@ -243,13 +245,24 @@ class Cluster:
             self.history.restores.append(Restore(node, disk.backup_ms, summary))
         return disk
 
-    async def _run_command(self, node: int, *arguments: str | Path) -> bytes | None:
-        """Return the output, or None after recording the command's failure."""
+    def _list_state_sources(self, node: int) -> StateSources:
+        start_ms = self.replacement_times_ms[node]
+        statuses = [
+            sample.status
+            for sample in self.history.samples
+            if sample.node == node and sample.sent_ms > start_ms and sample.status
+        ]
+        return list_state_sources(self._get_data_directory(node), statuses)
+
+    async def _run_command(
+        self, node: int, *arguments: str | Path, sources: StateSources | None = None
+    ) -> bytes | None:
+        """Return the output, or None after recording a failure that `sources` do not justify."""
         flags = (f"--config={self.directory}/node-{node}.toml", "--json")
         try:
             return await run_command(self.get_binary(node), *arguments, *flags)
         except CommandError as error:
-            if arguments[0] != "backup" or STATELESS_BACKUP_REFUSAL not in str(error):
+            if sources is None or not sources.justifies_refusal(str(error)):
                 self.history.errors.append(f"node {node}: {error}")
             return None
 
