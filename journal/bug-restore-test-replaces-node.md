@@ -16,8 +16,7 @@ process is gone they accept it, so a real restore finds its peers as before. [Up
 the runbook no longer asks for trial restores, and says to start no node on one.
 
 **Cost.** After the loss of a machine, a restored node can wait up to 15 s for the old sessions to end. It no longer displaces a running original,
-which the runbook says to stop first. If an original only hung and resumes, a peer that has restarted since the restore prefers it until the
-restored node restarts; leases keep the two from conflicting. A copy still takes over at peers to which the live node is not connected.
+which the runbook says to stop first. At first [a hung original displaced its replacement](bug-resumed-original-displaces-restored-node.md)
+when it resumed. A copy still takes over at peers to which the live node is not connected.
 
 **Test.** `a_restored_copy_at_a_new_address_replaces_its_node_only_once_that_has_stopped`.
-The resumed original has `known_issue_an_original_that_resumes_does_not_displace_its_restored_replacement`.

@@ -7,8 +7,8 @@ A tester (a model) followed the manual's procedures on real processes with slots
 | Find | State |
 |---|---|
 | [A test of a restore ended a node that had itself been restored](bug-restore-test-replaces-restored-node.md) | Fixed. Six further copies exited with code 3. |
-| [One start with a wrong key file flags an intact directory](bug-wrong-key-file-flags-directory.md) | Open, and worse than 0.2.0. |
-| A hung original resumes after two of its three peers have restarted. Its restored replacement exits with code 3, and the original runs on. | Open, and worse than 0.2.0. It is the [predicted cost](bug-restore-test-replaces-node.md): such a peer cannot tell a replacement from a test. Restarting the replacement once it is healthy gives it a real start time. |
+| [One start with a wrong key file flags an intact directory](bug-wrong-key-file-flags-directory.md) | Fixed. |
+| A hung original resumes after two of its three peers have restarted. Its restored replacement exits with code 3, and the original runs on. | [Fixed](bug-resumed-original-displaces-restored-node.md). |
 
 ## What held
 
@@ -24,5 +24,5 @@ fetched without the archive.
 
 ## Changed tests
 
-All are as strict as before, except that the black-box run now tolerates `backup`'s refusal of a node without a state at any time, and does not check that the
-node lacks one. `a_first_backup_is_refused_until_the_state_can_be_rebuilt_from_it` and the process tests of backups would show a wrong refusal.
+All were as strict as before, except that the black-box run tolerated `backup`'s refusal of a node without a state at any time. It now fails if the node had
+committed the named block, or a snapshot from that height on. A file counts only once the node's status covers it, because files precede their commit.

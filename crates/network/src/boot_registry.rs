@@ -11,6 +11,10 @@ const MAX_SUPERSEDED_BOOTS: usize = 64;
 /// stall timeout.
 pub const CONTENTION_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The latest start time that a process on a restored directory reports until it is ready. It is in
+/// 2004, so before every real start.
+pub const MAX_RESTORED_START_TIME_MS: u64 = 1 << 40;
+
 /// One run of a node's process. Ordered by start time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Boot {

@@ -23,6 +23,7 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ConnectionInfo {
     pub purpose: Purpose,
+    pub local_boot: Boot,
     pub peer_boot: Boot,
     /// The highest protocol version that both sides support.
     pub version: ProtocolVersion,

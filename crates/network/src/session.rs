@@ -134,6 +134,9 @@ impl SessionTask {
                 data_tasks[class].spawn(sleep(timeouts.get_replacement_timeout()));
             }
         }
+        // Dropping the set cancels the task.
+        let mut announcement = JoinSet::new();
+        announcement.spawn(announce_changed_boot(self.state.clone(), self.peer.clone(), session));
         let mut transfer = pin!(control.transfer_packets());
         loop {
             let connection = tokio::select! {
@@ -170,6 +173,14 @@ impl SessionTask {
             && accepted.peer_boot == session.peer_boot
             && id_distance > MAX_SUCCESSOR_ID_DISTANCE
     }
+}
+
+/// Once the local boot differs from that of `session`, completes one handshake, so that `peer` records
+/// it. The session continues, because peers discard a data connection with another session's id.
+async fn announce_changed_boot(state: Arc<NetworkState>, peer: Arc<Peer>, session: ConnectionInfo) {
+    state.boot.subscribe().wait_for(|boot| *boot != session.local_boot).await.ok();
+    let purpose = Purpose { class: TrafficClass::Chain, session_id: !session.purpose.session_id };
+    ControlDialer::new(state, peer).dial_peer(purpose).await;
 }
 
 /// Returns once a connection cannot be replaced.

@@ -175,7 +175,8 @@ pub(crate) struct NetworkState {
     pub spec: Arc<ChainSpec>,
     pub sets: ValidatorSets,
     pub node: NodeIndex,
-    pub boot: Boot,
+    /// What the next hello reports.
+    pub boot: watch::Sender<Boot>,
     pub program_version: &'static str,
     pub max_version: ProtocolVersion,
     pub finalized_height: AtomicU64,

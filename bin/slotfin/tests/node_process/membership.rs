@@ -112,6 +112,27 @@ fn a_paused_original_exits_when_it_resumes_after_its_clone_started() {
 }
 
 #[test]
+fn an_original_that_resumes_does_not_displace_its_restored_replacement() {
+    let network = TestNetwork::create_files(4);
+    let (mut nodes, directory) = (network.start_ready_nodes(4), network.get_path(""));
+    assert_output(&directory, "backup backup --config 3.toml", 0, "wrote");
+    assert_output(&directory, "restore backup --config 3.toml --data-dir copy", 0, "wrote");
+    let original = nodes.remove(3);
+    original.send_signal(Signal::STOP);
+    // No peer remembers the original.
+    nodes.clear();
+    let nodes: Vec<_> = (0..3).map(|index| network.start_node(index)).collect();
+    let setup =
+        format!("export SLOTFIN_DATA_DIR=copy SLOTFIN_NETWORK_LISTEN={}", allocate_address());
+    let replacement = network.start_in_shell(3, &setup);
+    replacement.wait_until_ready();
+    nodes[0].wait_until_finalized(&replacement.submit_payment(1));
+    original.send_signal(Signal::CONT);
+    original.assert_exit(3, "superseded");
+    nodes[0].wait_until_finalized(&replacement.submit_payment(2));
+}
+
+#[test]
 #[should_panic(expected = "the reload reports success, and keeps the old identity")]
 fn known_issue_a_reload_does_not_ignore_the_replaced_identity_of_an_observer() {
     let network = TestNetwork::create_files(1);

@@ -1,8 +1,10 @@
 //! Who may connect, and how sessions end and resume.
 
-use std::{io::Write as _, net::TcpStream, time::Duration};
+use std::{io::Write as _, net::TcpStream, sync::Arc, time::Duration};
 
-use slotfin_network::{LinkFault, NetworkFaults, ServiceError};
+use slotfin_network::{
+    CONNECTIONS_PER_PEER, LinkFault, MAX_RESTORED_START_TIME_MS, NetworkFaults, ServiceError,
+};
 use slotfin_types::{ChainSpec, NodeIndex, Topic};
 
 use crate::harness::{
@@ -87,6 +89,31 @@ fn the_earlier_of_two_processes_with_one_identity_stops() {
             ServiceError::Superseded(_)
         ));
     }
+}
+
+#[test]
+fn a_peer_learns_a_replaced_start_time_without_losing_its_session() {
+    let (spec, original_start_ms) = (make_spec(2), MAX_RESTORED_START_TIME_MS + 1);
+    let peer = TestNode::start_node(&spec, 0, []);
+    let start_process = |start_time_ms| {
+        let (sets, peers) = (Arc::new(spec.clone()).into(), vec![(get_identity(0), peer.address)]);
+        TestNode::start_with_setup(sets, NodeIndex(1), 1, bind_listener(), peers, |setup| {
+            setup.start_time_ms = start_time_ms
+        })
+    };
+    let wait_for_connections = |count: usize| {
+        wait_until(|| peer.network.get_statistics().connections_opened >= count as u64)
+    };
+    let restored = start_process(0);
+    peer.assert_events(&["Connected(NodeIndex(1))"]);
+    wait_for_connections(CONNECTIONS_PER_PEER);
+    restored.network.replace_restored_start_time(original_start_ms + 1);
+    wait_for_connections(CONNECTIONS_PER_PEER + 1);
+    assert_delivery(&restored, &peer);
+
+    let original = start_process(original_start_ms);
+    assert!(matches!(receive_item(&original.service_errors), ServiceError::Superseded(_)));
+    assert!(restored.service_errors.is_empty());
 }
 
 /// The peer has restarted since the replacement started, so it has never seen the original.

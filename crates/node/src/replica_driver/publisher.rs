@@ -82,6 +82,10 @@ impl Publisher {
             self.last_report = now;
             self.reports.send_replace(collect_reports(replica));
         }
+        // A quorum has accepted this process, so it is no test of a restore.
+        if previous.data_loss.is_some() && status.data_loss.is_none() {
+            self.network.replace_restored_start_time(now);
+        }
         if status != previous {
             self.status.send_replace(status);
         }
