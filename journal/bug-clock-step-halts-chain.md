@@ -48,4 +48,4 @@ Leases made the halt itself more likely: a quorum that *starts* with fast clocks
 - The clock is *plausible* while a quorum answered the node's probes in the last 3 slots, and it is at most 2 s from a quorum's. After a pause or a clock step of more than 500 ms, only fresh answers count.
 - A node opens slots, completes a recovery and signs only while its clock is plausible. With the `data_loss` flag, it opens none before its recovery unless intact peers with over a third of stake confirm that time. It signs for a slot only once its clock has reached it.
 - More than 1 s from the stake-weighted median, it signs only if the others are no quorum or a slot has failed without it, and then for 8 slots.
-- It leaves a forward step of over 2 slots out of the clock that it reports, for 2 slots or until over a third of stake reports that time. A start over 150 slots after its saved open slot counts as such a step.
+- It leaves a forward step of over 2 slots out of the clock that it reports, for 2 slots or until over a third of stake reports that time. A start over 150 slots after its saved open slot counts as such a step, for one slot.
