@@ -71,7 +71,7 @@ Discarding a lock whose block is lost forgot the source too, and `accept-checkpo
 
 The rule: two files record a source before a vote from it is released, and no lock is discarded before the watermarks hold its source. The second pair is
 `lock.mirror.{0,1}`; a directory without it opens as before. After a discard, `accept-checkpoint` refuses as it did before b1d6c1c. Damage to both newest copies is
-an unmarked rollback, as damage to the newest lock and watermarks was.
+an unmarked rollback, as damage to the newest lock and watermarks was. That was [narrowed later](bug-damaged-lock-copies-roll-back.md).
 
 The simulator counts a group of fsyncs as one, so no fault-free run is retimed. The cost on a real disk is **not measured**: two threads, a second file and an fsync of the
 unchanged directory. A disk that serializes them is back at four or five fsyncs in a slot.

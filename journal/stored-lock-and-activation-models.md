@@ -10,6 +10,7 @@ A model with a value for each file would have repeated our reading of the storag
 
 - One node has all stake. Among peers, leases hide whatever one disk forgets.
 - A stop within a step leaves each written file old, new or torn, in every combination. A start that discards a lock is killed at each disk operation.
+- The lock's [duplicate](bug-damaged-lock-copies-roll-back.md), which has no fsync, is lost, torn or kept at each stop.
 - Any one copy of the watermarks, the lock or its block can be damaged before each start. `accept-checkpoint` may follow the loss of the block.
 - No vote may conflict with a released one, and damage to the lock's copies alone may not block a vote.
 

@@ -105,8 +105,18 @@ impl<T: Encode + Decode> DoubleBuffer<T> {
         Ok(())
     }
 
+    /// Writes `value`, which the last save has made durable, to the older copy too, without an fsync.
+    /// Both copies then have the same sequence number, and the next save still overwrites this one.
+    pub(crate) fn duplicate_saved_value(&self, value: &T) -> Result<()> {
+        self.write_record(value)
+    }
+
     fn write_older_copy(&mut self, value: &T) -> Result<()> {
         self.sequence_number += 1;
+        self.write_record(value)
+    }
+
+    fn write_record(&self, value: &T) -> Result<()> {
         let mut bytes = Vec::new();
         record::append_record(&mut bytes, |output| {
             self.sequence_number.ssz_append(output);

@@ -2,9 +2,13 @@
 //!
 //! One node has all stake, so no peer remembers what its disk forgets. A process can stop within any
 //! step, which leaves each written file old, new or torn, and one more file can be damaged before
-//! each start. There is no clock. A state holds the files at the last start and the steps since then.
+//! each start. The lock's duplicate has no fsync, so any later stop can lose or tear it.
+//! There is no clock. A state holds the files at the last start and the steps since then.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use slotfin_consensus::{BootId, DiskCondition, LeaseProtocol, SigningGuard, StoredState};
 use slotfin_core::{Signer, SigningKeys};
@@ -76,6 +80,8 @@ pub enum Action {
     Stop {
         lost_paths: Vec<String>,
         torn_paths: Vec<String>,
+        /// The files whose writes without an fsync are not lost, with their new or torn content.
+        unsynced_files: Files,
     },
     Damage(String),
     Start,
@@ -90,6 +96,8 @@ pub struct State {
     /// While a process runs: the files before its start, and its steps.
     process: Option<(Arc<Files>, Vec<Step>)>,
     files_before_step: Arc<Files>,
+    /// The content that the process has written without an fsync, which `files` omits.
+    unsynced_files: Files,
     /// The highest source and target of the votes whose release has returned.
     released: Watermarks,
     released_before_step: Watermarks,
@@ -145,7 +153,11 @@ fn write_files(disk: &MemoryDisk, files: &Files, prefix: &str) -> Result<(), Sto
     let paths = disk.list_paths().into_iter().filter(|path| path.starts_with(prefix));
     for path in paths {
         match files.get(&path) {
-            Some(bytes) => disk.open_file(&path, OpenMode::Create)?.write_at(0, bytes)?,
+            Some(bytes) => {
+                let file = disk.open_file(&path, OpenMode::Create)?;
+                file.write_at(0, bytes)?;
+                file.sync_data()?;
+            }
             None => disk.remove_file(&path)?,
         }
     }
@@ -272,8 +284,23 @@ impl StoredLockModel {
             };
             outcomes = outcomes.into_iter().flat_map(list_outcomes).collect();
         }
-        let to_action = |(lost_paths, torn_paths)| Action::Stop { lost_paths, torn_paths };
-        outcomes.into_iter().map(to_action).collect()
+        let torn_files =
+            state.unsynced_files.keys().map(|path| (path.clone(), CORRUPT_BYTES.to_vec()));
+        let contents =
+            BTreeSet::from([Files::new(), state.unsynced_files.clone(), torn_files.collect()]);
+        let mut stops = Vec::new();
+        for ((lost_paths, torn_paths), unsynced_files) in outcomes
+            .into_iter()
+            .flat_map(|outcome| contents.iter().map(move |files| (outcome.clone(), files.clone())))
+        {
+            // A save writes the duplicate only after its fsyncs have returned.
+            let is_lock_saved =
+                !lost_paths.iter().chain(&torn_paths).any(|path| path.starts_with(LOCK_PREFIX));
+            if is_lock_saved || unsynced_files.is_empty() {
+                stops.push(Action::Stop { lost_paths, torn_paths, unsynced_files });
+            }
+        }
+        stops
     }
 
     fn list_stopped_actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -341,7 +368,10 @@ impl Model for StoredLockModel {
                 let vote = self.run_step(&mut process, step)?;
                 (process.leases.get_position().open_slot <= self.last_slot).then_some(())?;
                 steps.push(step);
-                state.files_before_step = std::mem::replace(&mut state.files, read_files(&disk));
+                let files = read_files(&disk.copy_durable_content());
+                state.unsynced_files = Arc::unwrap_or_clone(read_files(&disk));
+                state.unsynced_files.retain(|path, bytes| files.get(path) != Some(bytes));
+                state.files_before_step = std::mem::replace(&mut state.files, files);
                 state.released_before_step = state.released;
                 match vote.map(|vote| SigningGuard::new(state.released).approve_vote(&vote)) {
                     Some(Ok(released)) => state.released = released,
@@ -349,11 +379,13 @@ impl Model for StoredLockModel {
                     None => {}
                 }
             }
-            Action::Stop { lost_paths, torn_paths } => {
+            Action::Stop { lost_paths, torn_paths, unsynced_files } => {
                 if !(lost_paths.is_empty() && torn_paths.is_empty()) {
                     state.released = state.released_before_step;
                 }
                 let files = Arc::make_mut(&mut state.files);
+                files.extend(unsynced_files);
+                state.unsynced_files.clear();
                 for path in lost_paths {
                     files.insert(path.clone(), previous.files_before_step.get(&path)?.clone());
                 }

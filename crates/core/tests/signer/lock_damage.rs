@@ -89,6 +89,46 @@ fn a_confirm_vote_is_not_surrounded_after_damage_to_its_lock() {
     }
 }
 
+/// Damages each subset of the lock's files in a copy of `disk`, whose last lock has round 6.
+fn assert_lock_is_kept_or_flag_is_set(disk: &MemoryDisk) {
+    let paths = ["lock.0", "lock.1", "lock.mirror.0", "lock.mirror.1"];
+    for mask in 0..1 << paths.len() {
+        let disk = disk.copy_deep();
+        let indexes = (0..paths.len()).filter(|index| mask & 1 << index != 0);
+        let damaged_paths = Vec::from_iter(indexes.map(|index| paths[index]));
+        damaged_paths.iter().for_each(|path| corrupt_file(&disk, path));
+        let directory = open_directory(&disk);
+        let lock = ChainStore::open(&directory).unwrap().1.lock;
+        let round = lock.map(|lock| lock.checkpoint.round);
+        assert!(
+            round == Some(Round(6)) || directory.get_data_loss() == Some(DataLoss::Corrupt),
+            "the lock is rolled back without the flag: {round:?} after damage to {damaged_paths:?}"
+        );
+    }
+}
+
+#[test]
+fn damage_to_any_lock_files_after_a_kill_keeps_the_lock_or_sets_the_flag() {
+    assert_lock_is_kept_or_flag_is_set(&create_disk_after_confirm_vote());
+}
+
+#[test]
+#[should_panic(expected = "the lock is rolled back without the flag")]
+fn known_issue_damage_to_two_lock_files_after_a_power_loss_keeps_the_lock_or_sets_the_flag() {
+    assert_lock_is_kept_or_flag_is_set(&create_disk_after_confirm_vote().copy_durable_content());
+}
+
+#[test]
+fn a_power_loss_after_a_confirm_vote_keeps_the_lock_and_sets_no_flag() {
+    for seed in 0..200 {
+        let disk = create_disk_after_confirm_vote();
+        disk.lose_power(seed);
+        let directory = open_directory(&disk);
+        let lock = ChainStore::open(&directory).unwrap().1.lock.unwrap();
+        assert_eq!((lock.checkpoint.round, directory.get_data_loss()), (Round(6), None), "{seed}");
+    }
+}
+
 #[test]
 fn a_confirm_vote_is_not_surrounded_after_its_lock_is_discarded() {
     let disk = create_disk_after_confirm_vote();
