@@ -28,7 +28,7 @@ The same holds for two processes of a node with a third of stake. Each can reach
 
 ## Review
 
-A tester (a model) tried to refute these arguments, by reasoning. **Only a part is impossible.** None of the remedies below is built.
+A tester (a model) tried to refute these arguments, by reasoning. **Only a part is impossible.** [The attempts](rollbacks-after-review.md) followed.
 
 | Case | Verdict |
 |---|---|

@@ -34,6 +34,24 @@ That is the [limit of any signed expiry](acknowledgement-limits.md), with an exp
 
 A tester (a model) doubted that `inclusion` shows only lateness, because that check also fails for a payment in no block. On seeds 1 to 200 of 15355e64, 7 runs failed it, with 22 payments, and each of those was finalized. So that conclusion holds.
 
-The table omits that 13 other runs had 24 acknowledged payments that ended as `expired`, most of them at honest entry nodes. No check fails, because it exempts faulty entry nodes, and payments that expire before they have had 5 slots with a quorum. They were not traced further.
+The table omits that 13 other runs had 24 acknowledged payments that ended as `expired`, most of them at honest entry nodes. No check fails, because it exempts faulty entry nodes, and payments that expire before they have had 5 slots with a quorum. They are [traced below](#the-expired-payments).
 
 Neither original run can be repeated. So both sections show a sufficient harmless cause, and cannot exclude another.
+
+## The expired payments
+
+A temporary log line in the checker gave the times of each, and the nodes' traces gave the finalized blocks. The second column is seeds 1 to 100 of 43f49eb1, with the [lock's duplicate](bug-damaged-lock-copies-roll-back.md).
+
+| Finalized blocks from the slot after the acknowledgement to the expiry slot | 15355e64: 13 of 200 seeds | Later: 7 of 100 seeds |
+|---|--:|--:|
+| None | 6 | 11 |
+| One | 12 | 2 |
+| Two | 1 | 0 |
+| Any number, but only a faulty node had acknowledged it | 5 | 1 |
+
+**They still occur, and they are the [limit of a signed expiry](acknowledgement-limits.md).** The overloaded network had not acknowledged any of the 38 for its first 31 to 57 s, of at most 60 s. The client kept its signature, so 1.6 to 26 s remained. The scenario kills three nodes from 54 s, which takes the quorum in most of the traced seeds, and the chain is slow to resume on 20 Mbit/s beside their conflicting batches. No honest acknowledgement was followed by the 5 blocks of the promise. Each payment has the status `expired`.
+
+- **The single block** was that of slot 18 in 13 of the 14 cases, the first after the restarts. In the four seeds whose proposals were compared, it held 8 to 11 payments, and those of the next slot 25 to 89. Its proposer had just restarted in two of them. Why a proposer that had kept running built so small a block was not traced. A fuller one might save those payments.
+- **A longer margin is no fix.** One of 3 slots would have refused 19 of the 32 honest ones, but also every payment with a short expiry. The other 13 had more time.
+
+The expected failures of that limit, in `crates/mempool/tests/it`, cover the kind.

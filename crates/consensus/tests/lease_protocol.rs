@@ -220,6 +220,23 @@ fn two_processes_of_a_node_never_get_permits_for_one_slot() {
     assert_eq!(network.find_refusal(0, make_vote(0, 1)), Some(PermitRefusal::AwaitingReports));
 }
 
+/// The snapshot has the boot id of the process, so the peers' floors predate its later vote.
+#[test]
+#[should_panic(expected = "a resumed process gets a second permit for slot 2")]
+fn known_issue_a_process_resumed_from_a_memory_snapshot_gets_no_permit_for_a_later_used_slot() {
+    let mut network = Network::new();
+    let snapshot = network.get_process(0).clone();
+    network.advance_processes(&[0, 1, 2, 3], 1, 2);
+    network.challenge_peers(0, &[1, 2, 3]);
+    assert_eq!(network.find_refusal(0, make_vote(1, 2)), None);
+
+    *network.get_process(0) = snapshot;
+    network.advance_processes(&[0], 0, 2);
+    (0..2).for_each(|_| network.challenge_peers(0, &[1, 2, 3]));
+    let refusal = network.find_refusal(0, make_vote(0, 2));
+    assert!(refusal.is_some(), "a resumed process gets a second permit for slot 2");
+}
+
 /// The first process recovers with nodes 1 and 2. The second then votes in the next epoch with nodes
 /// 2 and 3, before node 3 answers the first.
 #[test]

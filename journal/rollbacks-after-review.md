@@ -1,0 +1,38 @@
+# Three rollbacks that a review found possible to fix
+
+**Problem.** A [review](bug-undetected-restore.md#review) refuted three claims that no program can notice a rollback. Any remedy must obey one constraint: a wrong `data_loss` flag on a third of stake halts the chain, so neither a kill, nor a power loss, nor a lying peer may set it.
+
+Damage to both newest copies of the lock is [fixed, except after a power loss](bug-damaged-lock-copies-roll-back.md). The other two stay open.
+
+## A replaced process that was killed before it learned that
+
+Its directory returns without the flag. Until it has recovered, it counts as a faulty node, so the harm needs a third of stake. These designs were judged by reasoning, and none was built.
+
+| Design | Obstacle |
+|---|---|
+| A peer names the last boot id that it has answered, and the directory lists its own | One liar could flag every node. |
+| The same, from over a third of stake | Peers keep boot ids in memory. And if they are reachable, L4 already regains their position. The harm needs them to be absent or restarted. |
+| Each directory has a random id. A flagged process signs it, and its peers fsync that before they answer its recovery. | It is sound, but see below. |
+
+The third needs more than the review counted:
+
+- **The directory must not count as intact before it has asked.** Today it counts at once, also for others' recoveries. So each start needs a first round with a quorum, in which unchecked nodes answer.
+- **Statements need an order.** The replacement's directory meets the original's older statement, and must not take it for its successor. Clocks give [no order](bug-replaced-process-displaces-replacement.md), so each statement needs a number above all that a quorum holds, which is a further round.
+- **A statement may count only once its process has recovered.** Otherwise an abandoned trial start flags the intact original, and halts the chain if that node has a third of stake.
+- A wiped peer must regain all statements, a handover must carry them, and 0.2.0 stores none.
+
+That is a new rule beside L4, with a message, a file and a model. The expected failure is `restores::known_issue_a_directory_that_returns_after_its_replacement_is_flagged`.
+
+## A process that resumes from a snapshot of its memory
+
+The review proposed a new floor for each session. It was tried on `LeaseProtocol` with four nodes: the three peers discard the node's lease, as they would at the end of a session.
+
+| Case | Today | With a floor for each session |
+|---|---|---|
+| The snapshot is from before slot 2, in which the process has then voted | A second permit, from a lower source | Refused |
+| The snapshot is from slot 2, after the peers' reports and before the vote | A second permit | **A second permit** |
+| No snapshot: the node only reconnects in slot 2, before its vote | A permit | **Refused** |
+
+So it is half a fix, at a price. In the second case the process needs no message, so nothing that peers do can stop it. That window is part of every slot. To close it, a quorum must record the block of each vote before it is signed, which is a further exchange in each round. And the third case lets a node's flapping link, or a needed peer that keeps reconnecting, cost a vote in each slot. A remedy without that price: a process repeats L4 when its peers' answers show that they have seen nonces which it has not created. It needs a field in each answer and over a third of stake as witnesses, and it leaves the second case too. Neither was landed.
+
+The expected failure is `known_issue_a_process_resumed_from_a_memory_snapshot_gets_no_permit_for_a_later_used_slot`, in `crates/consensus/tests/lease_protocol.rs`. It shows the first case. No real machine was resumed.
