@@ -10,4 +10,6 @@ Stopping the pre-votes of a node that cannot sign was rejected. A faulty node pr
 
 **Cost.** If a deeper block is justified late after all, one slot's proposal is lost.
 
+**What remains.** Beside two withholders of four, outside the fault model, the chain [still grows](review-clocks.md).
+
 **Test.** `the_unfinalized_chain_does_not_grow_during_a_stall`, an expected failure before.

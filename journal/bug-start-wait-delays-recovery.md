@@ -14,7 +14,7 @@
 | 1 | 3.9 | 0 |
 | 2 | 4.88 | 17 |
 
-A wait of 1.4 slots reached exactly 4.0 in 8 runs.
+A wait of 1.4 slots reached exactly 4.0 in 8 runs. On processes whose clocks all advanced by 200 slots during a short outage, five recoveries took 3.69 to 4.51 slots before the fix, and 2.75 to 3.44 after it.
 
 **Cost.** Fast clocks must be corrected within one slot of the start, instead of 2. The recovery limit is a promise, and a quorum of wrong clocks is outside the fault model. So the latest correction in `a_quorum_that_starts_with_fast_clocks_saves_no_future_slot_before_a_prompt_correction` is now 3.8 s after the start. Its former case of 7 s is `known_issue_finality_resumes_if_fast_clocks_are_corrected_over_a_slot_after_the_start`.
 
