@@ -18,6 +18,8 @@ By a tester (a model) who wrote none of them. The networks had four members and 
 
 Two wiped nodes of four caused no growth in either version, so that attempt showed nothing.
 
+A second random run was inconclusive. Its cores were saturated, and a quarter of all file operations took up to 300 ms, so restarts were slow. It broke limits of time, and 27 acknowledged payments expired during a stall of 9 slots. It had no conflict or wrong balance, and was not compared with 0.2.0.
+
 ## By reading only
 
 An honest member is denied only if two of its random streams collide. A withholder that reconnects in each slot escapes its exclusion, and a relay can forge a rotating origin's packets without a disconnection. The fixes state both costs. The changes to allowances and to underfunded transactions showed no fault.
