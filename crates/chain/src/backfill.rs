@@ -172,6 +172,9 @@ impl Backfill {
         }
         self.archived_blocks = None;
         let ranges = view.get_reader().get_missing_ranges();
+        // A remainder from before a sync without headers names blocks that the store refuses.
+        self.remainders
+            .retain(|_, remainder| !view.get_reader().is_below_unlinked_gap(remainder.last));
         let may_split = |header: &BlockHeader| {
             ranges.len()
                 < if header.payment_count == 0 {

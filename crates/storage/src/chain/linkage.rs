@@ -140,6 +140,21 @@ impl ChainReader {
         history.missing_ranges.iter().copied().chain(lower_parts).collect()
     }
 
+    /// Whether the missing block at `height` precedes a sync without headers, and no header links it yet.
+    /// Its child's header record is then from before that sync, and does not name a finalized block.
+    pub fn is_below_unlinked_gap(&self, height: Height) -> bool {
+        let Some(range) = self.get_view().history.find_missing_range(height).copied() else {
+            return false;
+        };
+        let served_parents = self.served_parents.lock().clone();
+        let parents = self.gap_parents.lock().clone();
+        parents.iter().any(|parent @ (parent_height, _)| {
+            (height..range.last).contains(parent_height)
+                && !served_parents.contains(parent)
+                && pruned_headers::read_header(&*self.directory.disk, *parent_height + 1).is_none()
+        })
+    }
+
     /// The root of the former tip at `height`, while the gap above it is open.
     pub fn find_gap_parent(&self, height: Height) -> Option<Hash> {
         self.get_view().history.find_missing_range(height + 1)?;

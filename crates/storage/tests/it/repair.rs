@@ -444,8 +444,12 @@ fn a_late_backfill_does_not_link_the_blocks_below_a_sync_without_headers() {
     let mut store = open_store(&disk).0;
     let finality = certify_block(&other_chain[20], 2);
     store.finalize_after_unlinked_gap(&finality, &other_chain[20..], false).unwrap();
-    assert!(store.backfill_block(&chain[1], None).unwrap());
+    for block in &chain[1..] {
+        assert!(!store.backfill_block(block, None).unwrap(), "height {}", block.header.height);
+    }
+    store.skip_missing_blocks(&[chain[6].header, chain[5].header]).unwrap();
     store.rebuild_indexes().unwrap();
+    assert_eq!(store.get_reader().list_stored_ranges(), [20..=20]);
     assert_eq!(store.get_reader().read_block(Height(6)), Err(HistoryError::Missing));
 }
 
