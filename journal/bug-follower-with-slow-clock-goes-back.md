@@ -28,3 +28,9 @@ An upstream whose clock is ahead by *d* confirms *d* later.
 
 **Test.** `a_follower_is_not_ready_below_a_height_that_was_reported_before_its_start` on processes, and
 `readiness_needs_an_upstream_that_has_finalized_after_the_start_by_its_reports_and_clock`.
+
+**Review,** by a tester (a model). The argument holds for an upstream that delays its time with its reports, and is refuted for one that gives none.
+- An honest relay of 0.2.0 that lags by 12 s made a wiped follower with a clock 12 s behind ready at height 6, after a start at 11. That relay's `/v1/status` has the right
+  `time_ms`, so the inputs differ from a correct start's. The follower does not ask, which is a choice and no impossibility. A current relay gave readiness at 12, after a start at 10.
+- The wrong time needs no liar: a current relay that shares the slow clock, as on one host, gave height 6 too.
+- The chain does sign a nonce for a funded wallet: the reference of a payment. That helps a client, but not a follower, which has no key.
