@@ -19,7 +19,7 @@ impl Replica {
         self.select_vote_slot();
         if !self.context.poll_timer(self.get_duty_start()) {
             // The wait can outlast the last turn, which would leave the slot without a block.
-            if self.find_pending_parent().is_some() {
+            if self.find_pending_root().is_some() {
                 self.propose_if_due();
             }
             return;
@@ -107,7 +107,7 @@ impl Replica {
     }
 
     /// A lock of the previous slot is the highest that duties wait for.
-    pub(super) fn classify_higher_lock(&self) -> HigherLock {
+    fn classify_higher_lock(&self) -> HigherLock {
         let lock_round = self.locks.lock().checkpoint.round;
         let (reported_round, stake) = self.higher_lock_reports;
         let stake = if reported_round == lock_round { stake } else { Stake(0) };
