@@ -84,6 +84,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [incremental-backups](incremental-backups.md): updating a backup with only what is new.
 - [followers](followers.md): followers over HTTP, the default of `serve_sync`, and what a tester found.
 - [archives](archives.md): self-contained files that end with a proof; why keys are in full and snapshots are left out.
+- [failed-reads](failed-reads.md): why only bytes that were read can be corrupt, and the sweep of every read.
+- [pruning-waits-for-archives](pruning-waits-for-archives.md): what counts as archived, and why the stop check ignores history.
+- [rollbacks-after-review](rollbacks-after-review.md): three unflagged rollbacks, and the designs that could detect them.
 
 ## Node and clients
 
@@ -117,6 +120,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [balances-and-key-commands](balances-and-key-commands.md): which state an export trusts; hung commands and their output.
 - [api-tls](api-tls.md): TLS in the node, and its memory and stalls.
 - [payrolls-on-lanes](payrolls-on-lanes.md): a lane in place of the payroll's log, and signing hours apart.
+- [defaults-of-trust](defaults-of-trust.md): what the wallet commands believe of a node, and what no default can check.
+- [request-and-packet-costs](request-and-packet-costs.md): the most memory and CPU time of each route and packet, and what is charged.
 
 ## Testing
 
@@ -171,4 +176,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [design-review](design-review.md): each item of the design review of 353a9c9, and whether it was done.
 - [ci-time](ci-time.md): CI in two concurrent phases, and keeping real-time tests from starving.
 - [promise-audit](promise-audit.md): where the manual promised less than the customer asked.
+- [operators-in-the-simulator](operators-in-the-simulator.md): rotations, replaced changes and stop checks in 5,000 seeds.
+- [untraced-observations](untraced-observations.md): two observations that suggested lost payments, and what they were.
+- [open-small-faults](open-small-faults.md): causes and fixes to try for reloads, the API's description, the proxy and the dashboard.
+- Reviews of the fixes since 0.2.0: [failed reads](review-failed-reads.md), [backups](review-backups.md), [money commands](review-money-commands.md),
+  [changes](review-changes-and-stop-checks.md), [limits](review-limits.md), [clocks](review-clocks.md) and [followers](review-followers.md).
 - [changes-in-0.1](changes-in-0.1.md): what the first four versions added, changed and fixed.

@@ -172,3 +172,7 @@ On four busy cores without other traffic, `slotfin pay --file` pays 10,000 rows 
 ([three runs](payrolls-on-lanes.md) of a development build).
 
 `scripts/bench-merchant` also times the Rust client and statement pages. `cargo bench -p slotfin-client --bench follower` and `node clients/typescript/dist/bench/follower.js` time the followers.
+
+## `customer` before 0.2.0
+
+Three alternating runs on one machine of 32 cores: cb8c2c2 had a p99 of 5.45, 5.43 and 5.45 s, and 0.1.3 of 5.51, 5.42 and 5.43 s.
