@@ -180,5 +180,5 @@ One entry for each design decision: the problem, the options with their figures,
 - [untraced-observations](untraced-observations.md): two observations that suggested lost payments, and what they were.
 - [open-small-faults](open-small-faults.md): causes and fixes to try for reloads, the API's description, the proxy and the dashboard.
 - Reviews of the fixes since 0.2.0: [failed reads](review-failed-reads.md), [backups](review-backups.md), [money commands](review-money-commands.md),
-  [changes](review-changes-and-stop-checks.md), [limits](review-limits.md), [clocks](review-clocks.md) and [followers](review-followers.md).
+  [changes](review-changes-and-stop-checks.md), [limits](review-limits.md), [clocks](review-clocks.md), [followers](review-followers.md), and [the fixes that those caused](review-late-fixes.md).
 - [changes-in-0.1](changes-in-0.1.md): what the first four versions added, changed and fixed.

@@ -9,7 +9,8 @@
 The first version guarded only proposals and fetches, by depth alone. The test still saw 28 of 30 blocks imported, because the sync took over. The sync's own limit, 524,288 payments, is about
 360 MiB beside a download window of 200, which leaves no slack in 1 GiB. The condition on payments lets a sync still write many small blocks together.
 
-In the case that showed it, the node now peaks at 709 MiB and falls to 540 once it waits with a downloaded state; its peers take 360.
+In the case that showed it, the node now peaks at 709 MiB and falls to 540 once it waits with a downloaded state; its peers take 360. With a stall of ten minutes, one run of 31f36bac had the same peak,
+and the node was current 2 s after its disk returned. These are resident sizes, without a memory limit.
 
 **Cost.** A node that is six blocks behind its disk does not vote until the write ends. Blocks without payments are still unbounded, at about a kilobyte each.
 
