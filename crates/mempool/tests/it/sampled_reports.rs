@@ -77,11 +77,7 @@ fn is_proposed_in_next_slot(has_losing_proposal: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a losing proposal does not keep an acknowledged payment from the next")]
-fn known_issue_a_losing_proposal_suppresses_the_reports_of_an_acknowledged_batch() {
+fn a_losing_proposal_does_not_keep_an_acknowledged_payment_from_the_next_block() {
     assert!(is_proposed_in_next_slot(false));
-    assert!(
-        is_proposed_in_next_slot(true),
-        "a losing proposal does not keep an acknowledged payment from the next"
-    );
+    assert!(is_proposed_in_next_slot(true));
 }
