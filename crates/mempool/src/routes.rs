@@ -16,11 +16,8 @@ use slotfin_types::{
     Slot, Uplinks, hash_parts,
 };
 
-/// Up to this size a node sends each batch, confirmation and report directly to every member.
-pub const MAX_DIRECT_NODES: usize = 32;
-/// Up to this size every member confirms each batch. That costs a node up to 10 packets a second
-/// from and to each member.
-const MAX_UNSAMPLED_NODES: usize = 128;
+/// The limit of [`is_direct_network`].
+pub const MAX_DIRECT_NODES: usize = slotfin_types::NetworkScale::MAX_DIRECT_MEMBERS;
 /// The least numbers of relays in the network, and in each region.
 const MIN_RELAYS: usize = 8;
 const MIN_REGIONAL_RELAYS: usize = 2;
@@ -37,22 +34,19 @@ const STANDBY_FACTOR: usize = 3;
 /// A quorum is *bare* while over this fraction of stake is unreachable.
 const MAX_ABSENT_STAKE_DIVISOR: u64 = 6;
 
-/// The number of members that ask a proposer for its missing batches, and serve all other nodes.
-const DISTRIBUTOR_COUNT: usize = 64;
-
 /// Whether some members of the network of `spec` fetch a proposal's batches from other members.
 pub(crate) fn has_distributors(spec: &ChainSpec) -> bool {
-    spec.membership.member_count() > DISTRIBUTOR_COUNT
+    spec.scale.has_distributors()
 }
 
 /// Whether the network of `spec` does without relays and sampled reports.
 pub(crate) fn is_direct_network(spec: &ChainSpec) -> bool {
-    spec.membership.member_count() <= MAX_DIRECT_NODES
+    spec.scale.is_direct()
 }
 
 /// Whether a sample stands for the quorum of holders in the network of `spec`.
 pub(crate) fn is_sampled_network(spec: &ChainSpec) -> bool {
-    spec.membership.member_count() > MAX_UNSAMPLED_NODES
+    spec.scale.is_sampled()
 }
 
 struct RelayTerm {
@@ -155,8 +149,10 @@ impl Routes {
         let proposer = Some(header.proposer).filter(|proposer| *proposer != self.node);
         if has_distributors(&self.spec) {
             let members = self.spec.set.iter_members().map(|(node, _)| node);
-            let mut distributors =
-                members.choose_multiple(&mut ChaCha8Rng::from_seed(root.0), DISTRIBUTOR_COUNT);
+            let mut distributors = members.choose_multiple(
+                &mut ChaCha8Rng::from_seed(root.0),
+                self.spec.scale.count_distributors(),
+            );
             if !distributors.contains(&self.node) {
                 distributors.shuffle(&mut rng);
                 distributors.retain(|node| self.is_reachable(*node) && Some(*node) != proposer);

@@ -57,6 +57,9 @@ pub struct NodeConfig {
     pub audit_log: Option<PathBuf>,
     /// The file of injected faults. Refused unless the node has a derived devnet key.
     pub fault_file: Option<PathBuf>,
+    /// Selects the protocol paths of a network of this many nodes. Refused unless genesis has only
+    /// derived devnet keys.
+    pub forced_network_size: Option<usize>,
     /// Added to the system clock. All nodes set one value if the chain has reached a future slot.
     #[serde(default)]
     pub clock_advance_ms: u64,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use slotfin_core::Interceptor;
 use slotfin_crypto::is_devnet_identity;
 use slotfin_network::{LinkFault, Network, NetworkFaults};
-use slotfin_types::{NodeIdentity, NodeIndex};
+use slotfin_types::{ChainSpec, Genesis, NodeIdentity, NodeIndex};
 use tokio::sync::watch;
 
 use crate::{Clock, config::MAX_OBSERVERS, spawn_core_thread};
@@ -118,6 +118,26 @@ impl FaultSettings {
     }
 }
 
+/// Applies `forced_network_size` to `spec`, which must be that of a devnet.
+pub(crate) fn force_network_size(
+    spec: ChainSpec,
+    size: Option<usize>,
+) -> anyhow::Result<ChainSpec> {
+    let Some(size) = size else { return Ok(spec) };
+    ensure!(
+        (spec.genesis.nodes.iter().zip(0..))
+            .all(|(node, index)| is_devnet_identity(NodeIndex(index), &node.identity)),
+        "forced_network_size is {size}, but genesis has an identity that is not a devnet key: the \
+         size of a real network cannot be forced"
+    );
+    ensure!(
+        (1..=Genesis::MAX_NODES).contains(&size),
+        "forced_network_size is {size}, expected 1 to {}",
+        Genesis::MAX_NODES
+    );
+    Ok(spec.force_network_size(Some(size)))
+}
+
 /// Applies the fault file at `path` now and whenever it changes, and publishes its contents.
 pub(crate) fn watch_fault_file(
     path: Option<PathBuf>,
@@ -172,6 +192,24 @@ mod tests {
     use slotfin_fuzz::fuzz_text_parser;
 
     use super::*;
+
+    #[test]
+    fn only_the_size_of_a_devnet_can_be_forced() {
+        let mut genesis = Genesis::without_keys(2, [(NodeIndex(0), 1)]);
+        let force_size = |genesis: &Genesis, size| {
+            force_network_size(ChainSpec::new(genesis.clone()).unwrap(), size)
+                .map(|spec| spec.scale.is_large())
+                .map_err(|error| error.to_string())
+        };
+        for index in 0..2 {
+            assert_eq!(force_size(&genesis, None), Ok(false));
+            assert!(force_size(&genesis, Some(140)).unwrap_err().contains("not a devnet key"));
+            genesis.nodes[index as usize].identity =
+                slotfin_crypto::NodeSecrets::derive_devnet(NodeIndex(index), &[]).get_identity();
+        }
+        assert_eq!(force_size(&genesis, Some(140)), Ok(true));
+        assert!(force_size(&genesis, Some(usize::MAX)).unwrap_err().contains("expected 1 to 8192"));
+    }
 
     #[test]
     fn absent_keys_mean_no_fault_and_errors_name_the_key() {

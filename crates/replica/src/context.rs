@@ -66,7 +66,7 @@ impl Context {
 
     /// Whether an exchange among all hosts takes longer than a second hop through collectors.
     pub fn is_network_large(&self) -> bool {
-        self.timing().is_network_large(self.membership().count_hosts())
+        self.spec().scale.is_large()
     }
 
     pub fn node(&self) -> NodeIndex {

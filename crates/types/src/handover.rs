@@ -12,8 +12,8 @@ use utoipa::ToSchema;
 
 use crate::{
     BlockHeader, Certificate, CertificateError, CertifiedCheckpoint, ChainSpec, Change,
-    ChangeError, Checkpoint, Epoch, Hash, Height, Membership, NodeIdentity, NodeIndex, Round,
-    SignedChange, Slot, ValidatorSet, merkle,
+    ChangeError, Checkpoint, Epoch, Hash, Height, Membership, NetworkScale, NodeIdentity,
+    NodeIndex, Round, SignedChange, Slot, ValidatorSet, merkle,
 };
 
 crate::define_list_limit!(branch_list, u32::BITS as usize);
@@ -80,11 +80,12 @@ impl ChainSpec {
         if **proof.get_certificate() != *finality_proof {
             Arc::make_mut(&mut handover).finality_proof.clone_from(proof.get_certificate());
         }
-        let epoch = self.epoch + 1;
+        let (epoch, membership) = (self.epoch + 1, Membership::new(&set));
         Ok(Self {
             genesis: self.genesis.clone(),
             epoch,
-            membership: Membership::new(&set),
+            scale: NetworkScale::new(&membership, self.clock.timing, self.scale.get_forced_size()),
+            membership,
             set,
             anchor: Checkpoint { round: epoch.to_anchor_round(), root: vote.source.root },
             handover: Some(handover),
@@ -97,7 +98,7 @@ impl ChainSpec {
     pub fn add_joining_nodes(&self, next_set: &ValidatorSet) -> Self {
         let mut spec = self.clone();
         spec.set.nodes.extend(next_set.nodes.iter().skip(self.set.nodes.len()).cloned());
-        spec.membership = Membership::new(&spec.set);
+        spec.set_membership(Membership::new(&spec.set));
         spec
     }
 

@@ -175,7 +175,7 @@ impl FaultGenerator {
 
     fn draw_kind(&mut self) -> FaultKind {
         // Smaller networks have no relays.
-        if self.list_nodes().len() > slotfin_mempool::MAX_DIRECT_NODES
+        if self.list_nodes().len() > slotfin_types::NetworkScale::MAX_DIRECT_MEMBERS
             && self.rng.random_bool(0.125)
         {
             return FaultKind::Byzantine { behavior: Misbehavior::FaultyRelay };

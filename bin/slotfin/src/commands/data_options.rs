@@ -47,6 +47,7 @@ fn convert_to_node_config(follower: FollowerConfig) -> NodeConfig {
         data_dir: follower.data_dir,
         audit_log: None,
         fault_file: None,
+        forced_network_size: None,
         clock_advance_ms: follower.clock_advance_ms,
         network: Default::default(),
         api: follower.api,

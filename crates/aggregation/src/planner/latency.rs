@@ -48,7 +48,7 @@ impl<'a> LatencyModel<'a> {
             .filter(|index| percents[*index] > 0 || uplinks.slow_nodes().contains(*index))
             .collect();
         let peer_count = live_nodes.len().saturating_sub(1);
-        let fanout = choose_fanout(peer_count);
+        let fanout = choose_fanout(spec.scale, peer_count);
         let trees = roster.regions.split_relay_members(&live_nodes, fanout);
         let measure_tree = |(region, members, fanout): &(u8, Bitfield, usize)| {
             let (mut relay_level_count, mut reached_count) = (0, *fanout);

@@ -6,8 +6,6 @@ use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Roster, Uplinks, hash_parts}
 
 use crate::{BackupPolicy, Plan, Plans};
 
-/// A smaller network probes all peers often, so it replaces a dead prover within a round.
-const MIN_AUTOMATIC_HOST_COUNT: usize = 128;
 /// On fewer cores, relaying the second copies delays the verifiers.
 const MIN_AUTOMATIC_CORE_COUNT: u8 = 4;
 /// Beyond this share of the typical link, the second copies delay the first.
@@ -24,7 +22,7 @@ pub(super) fn is_redundancy_selected(
         BackupPolicy::Automatic => {
             let mbit_s = Uplinks::new(&spec.membership, &roster.upload_mbit_s).typical_mbit_s();
             let slot_bytes = usize::from(mbit_s) * 125 * spec.clock.timing.slot_ms() as usize;
-            spec.membership.count_hosts() >= MIN_AUTOMATIC_HOST_COUNT
+            spec.scale.needs_redundant_jobs()
                 && roster.verifier_core_count >= MIN_AUTOMATIC_CORE_COUNT
                 && 2 * plans.upload_bytes <= slot_bytes * MAX_AUTOMATIC_UPLOAD_PERCENT / 100
         }

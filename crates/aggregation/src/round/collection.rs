@@ -6,7 +6,7 @@
 
 use slotfin_types::{NodeIndex, PROOF_BYTES, PartialCertificate, UnixMs, Verified, hash_parts};
 
-use super::{Schedule, routes::MAX_DIRECT_FALLBACK_PEERS, shedding::is_expired, tally::Tally};
+use super::{Schedule, shedding::is_expired, tally::Tally};
 use crate::{
     context::Context,
     message::{Address, AddressedPartial, Message},
@@ -26,8 +26,7 @@ type Votes = Verified<PartialCertificate>;
 
 /// Whether `partial` has too few raw votes for a packet of its own.
 pub(super) fn needs_collection(context: &Context, partial: &PartialCertificate) -> bool {
-    partial.get_wire_bytes() < PROOF_BYTES
-        && context.spec.membership.count_hosts() > MAX_DIRECT_FALLBACK_PEERS + 1
+    partial.get_wire_bytes() < PROOF_BYTES && context.spec.scale.has_vote_collectors()
 }
 
 /// Concatenates those of `partials` that need collection.

@@ -30,8 +30,6 @@ const JOB_TIME_PROPOSER_COUNT: usize = 6;
 const JOB_TIME_SLOTS: u64 = 3;
 /// For how many slots after a late one the messages of a round are redundant.
 const REDUNDANCY_SLOTS: u64 = 8;
-/// In a larger network, the CPU time of the copies would delay the round.
-const MAX_REDUNDANCY_NODE_COUNT: usize = 128;
 
 /// Whether a round may wait for a message, which is then redundant after a late slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -287,9 +285,7 @@ impl ControlPlane {
     /// Makes awaited messages redundant where that helps. A round of a bare quorum waits for every
     /// link, so one of them nearly always retransmits.
     pub fn record_late_round(&mut self, context: &Context, pacer: Pacer) {
-        if pacer.is_retransmission_slow()
-            && context.membership().count_hosts() <= MAX_REDUNDANCY_NODE_COUNT
-        {
+        if pacer.is_retransmission_slow() && context.spec().scale.allows_redundant_messages() {
             self.redundancy_end_slot = context.slot() + REDUNDANCY_SLOTS;
         }
     }

@@ -124,6 +124,9 @@ fn format_config(
         },
         "api": { "listen": SocketAddr::new(listen_ip, api_port), "cors_origins": ["*"] },
     }))?;
+    if let (Some(size), Value::Table(table)) = (spec.scale.get_forced_size(), &mut config) {
+        table.insert("forced_network_size".into(), Value::try_from(size)?);
+    }
     (overrides.iter())
         .filter(|setting| setting.node_index.is_none_or(|selected| selected == index))
         .try_for_each(|setting| setting.apply_to(&mut config))?;

@@ -97,7 +97,7 @@ pub(crate) fn open_genesis(
         let path = genesis_path.display();
         bail!("{path} has genesis_time_ms {}, not {time_ms}", genesis.genesis_time_ms);
     }
-    Ok(ChainSpec::new(genesis)?)
+    Ok(ChainSpec::new(genesis)?.force_network_size(settings.network.forced_size))
 }
 
 fn generate_genesis(

@@ -69,6 +69,9 @@ pub struct Scenario {
 pub struct NetworkSettings {
     /// The number of nodes.
     pub nodes: usize,
+    /// Makes the nodes take the protocol paths of a network of this many nodes, if they are fewer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forced_size: Option<usize>,
     /// The number of validators.
     pub validators: usize,
     /// The number of funded wallets.
@@ -110,6 +113,7 @@ impl Default for NetworkSettings {
     fn default() -> Self {
         Self {
             nodes: 16,
+            forced_size: None,
             validators: 4_096,
             wallets: 2_000_000,
             stake: Distribution::Uniform,
@@ -231,6 +235,7 @@ impl NetworkSettings {
     /// Checks each value's range.
     pub fn validate(&self) -> Result<(), ScenarioError> {
         check_range("network.nodes", self.nodes, 1..=Genesis::MAX_NODES)?;
+        check_range("network.forced_size", self.forced_size.unwrap_or(1), 1..=Genesis::MAX_NODES)?;
         check_range("network.validators", self.validators, self.nodes..=Genesis::MAX_VALIDATORS)?;
         check_range("network.wallets", self.wallets, 2..=MAX_WALLETS)?;
         check_range("network.sites", self.sites, 1..=self.nodes)?;

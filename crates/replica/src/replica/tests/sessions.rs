@@ -44,7 +44,10 @@ fn run_steps(steps: &[Step]) -> (bool, bool) {
                 (spec.epoch, spec.anchor.round) = (Epoch(1), Epoch(1).to_anchor_round());
                 let member = spec.set.nodes[0].clone().unwrap();
                 spec.set.nodes.push(Some(Member { identity: JOINER_IDENTITY, ..member }));
-                spec.membership = Membership::from_hosts(5, [(harness.ranking[1], 1), (JOINER, 3)]);
+                spec.set_membership(Membership::from_hosts(
+                    5,
+                    [(harness.ranking[1], 1), (JOINER, 3)],
+                ));
                 ReplicaInput::Chain(ChainEvent::EpochStarted(spec.into()))
             }
         };
