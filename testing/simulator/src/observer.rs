@@ -3,7 +3,7 @@
 use slotfin_replica::SyncState;
 use slotfin_testkit::{
     check::{Check, Violation, check_agreement, check_durability, check_signatures},
-    history::{BlockSample, SlotSample, StatusSample},
+    history::{AuditEntry, BlockSample, SlotSample, StatusSample},
     timeline::Timeline,
 };
 use slotfin_types::{Slot, SlotClock, UnixMs};
@@ -110,12 +110,17 @@ impl Observer {
         let hosts = cluster.hosts.iter_mut();
         let busy_ms: f64 = hosts.map(|host| std::mem::take(&mut host.effects.busy_ms)).sum();
         let processes = cluster.hosts.iter().filter_map(Host::get_running_process);
+        let ended_slot = self.clock.get_slot(cluster.now) - 1;
+        let proposals = (cluster.hosts.iter().flat_map(|host| &host.effects.audit_entries)).filter(
+            |entry| matches!(entry, AuditEntry::Proposal { slot, .. } if *slot == ended_slot),
+        );
         let usage = SlotUsage {
             traffic: Traffic {
                 messages: total.messages - previous.messages,
                 bytes: total.bytes - previous.bytes,
             },
             busy_ms: busy_ms as u64,
+            proposal_count: proposals.count(),
             max_unfinalized_blocks: (processes.clone())
                 .map(|process| process.view.get_progress().unfinalized_block_count)
                 .fold(0, u64::max),
@@ -123,7 +128,7 @@ impl Observer {
                 .map(|process| process.pool.get_stats().stored_bytes)
                 .fold(0, usize::max),
         };
-        tracing::info!(?usage, "slot {} ended", self.clock.get_slot(cluster.now) - 1);
+        tracing::info!(?usage, "slot {ended_slot} ended");
         self.slot_usage.push(usage);
         if Account::is_enabled() {
             self.accounting.log_slot(cluster, self.clock.get_slot(cluster.now));

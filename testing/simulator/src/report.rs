@@ -57,6 +57,8 @@ pub struct SlotUsage {
     pub traffic: Traffic,
     /// The proving and verification time of all nodes.
     pub busy_ms: u64,
+    /// The proposals that all nodes signed for the slot.
+    pub proposal_count: usize,
     /// The most unfinalized blocks that a node held at the slot's end.
     pub max_unfinalized_blocks: u64,
     /// The largest payment pool at the slot's end.
@@ -84,6 +86,11 @@ pub struct SimulationReport {
 }
 
 impl SimulationReport {
+    /// The largest [`SlotUsage::proposal_count`].
+    pub fn count_max_proposals(&self) -> usize {
+        self.slot_usage.iter().map(|usage| usage.proposal_count).fold(0, usize::max)
+    }
+
     fn write_traffic_row(
         &self,
         formatter: &mut fmt::Formatter<'_>,
@@ -116,6 +123,7 @@ impl fmt::Display for SimulationReport {
         ] {
             writeln!(formatter, "  {name:<12} {percentiles}")?;
         }
+        writeln!(formatter, "most proposals in a slot: {}", self.count_max_proposals())?;
         writeln!(formatter, "sent by a node in a slot, mean (busiest node):")?;
         let topics: std::collections::BTreeSet<_> =
             self.node_traffic.iter().flat_map(BTreeMap::keys).collect();
