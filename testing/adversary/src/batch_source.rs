@@ -2,8 +2,8 @@
 
 use slotfin_core::Effect;
 use slotfin_crypto::WalletKey;
-use slotfin_mempool::wire::{BatchStream, MAX_BATCH_PAYMENTS};
-use slotfin_types::{MAX_EXPIRY_SLOTS, NodeIndex, Outgoing, Payment, Reference, UnixMs};
+use slotfin_mempool::wire::{BatchMessage, BatchStream, MAX_BATCH_PAYMENTS};
+use slotfin_types::{MAX_EXPIRY_SLOTS, NodeIndex, Outgoing, Payment, Reference, Slot, UnixMs};
 
 use crate::behavior::FaultyNode;
 
@@ -80,8 +80,22 @@ impl BatchSource {
         let due_count =
             self.due_count + self.payments_per_ms * elapsed_ms.min(MAX_CATCH_UP_MS) as f64;
         (self.generation_time, self.due_count) = (now, due_count.fract());
-        let (slot, account) = (node.spec.clock.get_slot(now), self.wallet.get_account());
-        let payments = Vec::from_iter((0..due_count as usize).map(|_| {
+        let slot = node.spec.clock.get_slot(now);
+        Vec::from_iter(self.seal_batches(node, slot, due_count as usize).iter().map(|batch| {
+            let packet = batch.to_packet(slot);
+            Effect::Send(Outgoing { recipients: self.recipients.clone(), packet })
+        }))
+    }
+
+    /// The next batches of the stream, with `payment_count` new payments.
+    pub fn seal_batches(
+        &mut self,
+        node: &FaultyNode,
+        slot: Slot,
+        payment_count: usize,
+    ) -> Vec<BatchMessage> {
+        let account = self.wallet.get_account();
+        let payments = Vec::from_iter((0..payment_count).map(|_| {
             self.next_reference += 1;
             let payment = Payment {
                 sender: account,
@@ -95,9 +109,7 @@ impl BatchSource {
         }));
         let batch_size =
             (node.spec.set.parameters.max_block_payments as usize / 4).clamp(1, MAX_BATCH_PAYMENTS);
-        Vec::from_iter(payments.chunks(batch_size).map(|chunk| {
-            let packet = self.stream.seal_batch(&*node.keys, chunk.to_vec()).to_packet(slot);
-            Effect::Send(Outgoing { recipients: self.recipients.clone(), packet })
-        }))
+        let chunks = payments.chunks(batch_size);
+        chunks.map(|chunk| self.stream.seal_batch(&*node.keys, chunk.to_vec())).collect()
     }
 }

@@ -9,6 +9,7 @@ mod altered_proofs;
 mod batch_source;
 mod behavior;
 mod censor;
+mod colluding_censors;
 mod conflicting_batches;
 mod devnet;
 mod equivocate;

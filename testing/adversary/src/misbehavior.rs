@@ -26,6 +26,10 @@ pub enum Misbehavior {
     ConflictingBatches,
     /// Proposes valid blocks without payments that it should include.
     Censor,
+    /// Fills its blocks with payments of its own, and prefers no block to another censor's.
+    DustCensor,
+    /// Omits the payments of a few entry nodes, and prefers no block to another censor's.
+    PartialCensor,
     /// Drops, selectively delivers or forges the batches that it relays, and confirms any batch.
     FaultyRelay,
     /// Serves certificates and handovers whose first vote has an invented source.
@@ -42,6 +46,11 @@ pub enum Misbehavior {
 }
 
 impl Misbehavior {
+    /// Whether the node does all duties of a round, so that its stake counts toward a quorum.
+    pub fn is_voting(self) -> bool {
+        matches!(self, Self::DustCensor | Self::PartialCensor)
+    }
+
     pub(crate) fn create_behavior(self) -> Box<dyn Behavior> {
         match self {
             Self::Equivocate => Box::new(crate::equivocate::Equivocate::default()),
@@ -57,6 +66,8 @@ impl Misbehavior {
             Self::FaultyProver => Box::new(crate::faulty_prover::FaultyProver::default()),
             Self::FaultyCollector => Box::new(crate::faulty_collector::FaultyCollector::default()),
             Self::Censor => Box::new(crate::censor::Censor::default()),
+            Self::DustCensor => Box::new(crate::colluding_censors::DustCensor::default()),
+            Self::PartialCensor => Box::new(crate::colluding_censors::PartialCensor::default()),
             Self::PoisonProofs => Box::new(crate::altered_proofs::PoisonProofs),
             Self::InflateProofs => Box::new(crate::altered_proofs::InflateProofs),
             Self::FalseStatus => Box::new(crate::false_status::FalseStatus),

@@ -85,7 +85,7 @@ fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
         && !node.is_paused
         && !node.is_duplicated
         && !node.lacks_sessions
-        && node.misbehavior.is_none()
+        && node.misbehavior.is_none_or(slotfin_adversary::Misbehavior::is_voting)
         && node.clock_skew_ms.unsigned_abs() < MAX_CLOCK_SKEW_MS
         && node.impairment.delay_ms.saturating_add(node.impairment.jitter_ms)
             <= timing.scale_to_slot(MAX_HEALTHY_DELAY_MS)
@@ -258,6 +258,12 @@ impl Timeline {
     /// All nodes.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
         (0..self.nodes.len() as u32).map(NodeIndex)
+    }
+
+    /// The stake of each node in the latest epoch that has started at `time_ms`.
+    pub fn get_node_stakes(&self, time_ms: UnixMs) -> &[u64] {
+        let epoch = self.epochs.iter().rfind(|epoch| epoch.span.start <= time_ms);
+        epoch.or(self.epochs.first()).map_or(&[], |epoch| &epoch.node_stakes)
     }
 
     /// The time for which `node` has stake.

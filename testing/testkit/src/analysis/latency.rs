@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use slotfin_types::{Height, NodeIndex, UnixMs};
+use slotfin_types::{Height, NodeIndex, Slot, UnixMs};
 
-use super::{History, clients::MerchantTimes};
+use super::{History, censorship::DelayCounter, clients::MerchantTimes};
 use crate::{
     check::{Inclusion, Liveness, PaymentResult},
     history::{BlockSample, PaymentKind, PaymentState, Submission, SubmissionOutcome},
@@ -91,6 +91,7 @@ pub(super) struct PaymentMeasures {
 /// The time at which each honest node first reported one block.
 #[derive(Default)]
 struct BlockReports {
+    slot: Slot,
     times: BTreeMap<NodeIndex, UnixMs>,
     /// The nodes whose lag was checked from the block's first report until their own.
     healthy_nodes: Vec<NodeIndex>,
@@ -103,11 +104,12 @@ fn index_reports(
 ) -> BTreeMap<Height, BlockReports> {
     let mut index = BTreeMap::<_, BlockReports>::new();
     for block in blocks.iter().filter(|block| timeline.is_honest(block.node)) {
-        let times = &mut index.entry(block.height).or_default().times;
+        let BlockReports { slot, times, .. } = index.entry(block.height).or_default();
+        *slot = block.slot;
         let time_ms = times.entry(block.node).or_insert(block.time_ms);
         *time_ms = block.time_ms.min(*time_ms);
     }
-    for BlockReports { times, healthy_nodes } in index.values_mut() {
+    for BlockReports { times, healthy_nodes, .. } in index.values_mut() {
         let first_ms = times.values().copied().min().unwrap_or_default();
         let is_healthy =
             |node: &NodeIndex| liveness.is_checked_between(*node, first_ms, times[node]);
@@ -169,6 +171,7 @@ fn add_overdue_counts(counts: PaymentCounts, inclusion: &Inclusion) -> PaymentCo
 struct MeasuredPayment<'a> {
     result: &'a PaymentResult,
     is_acknowledged: bool,
+    block_slot: Option<Slot>,
     /// When its merchant saw its block.
     finalized_ms: Option<UnixMs>,
     latency_ms: Option<u64>,
@@ -193,6 +196,7 @@ fn iter_measured_payments<'a>(
         MeasuredPayment {
             result,
             is_acknowledged,
+            block_slot: block.map(|block| block.slot),
             finalized_ms,
             latency_ms: finalized_ms.map(|time_ms| time_ms.saturating_sub(scheduled_ms)),
             has_latency: is_acknowledged
@@ -212,11 +216,17 @@ pub fn summarize_payments(
     liveness: &Liveness,
 ) -> PaymentSummary {
     let reports = index_reports(blocks, timeline, liveness);
-    summarize_measures(iter_measured_payments(run, &reports, results, None), timeline, inclusion)
+    summarize_measures(
+        iter_measured_payments(run, &reports, results, None),
+        run,
+        timeline,
+        inclusion,
+    )
 }
 
 fn summarize_measures<'a>(
     payments: impl Iterator<Item = MeasuredPayment<'a>>,
+    run: &RunDescription,
     timeline: &Timeline,
     inclusion: &Inclusion,
 ) -> PaymentSummary {
@@ -227,10 +237,14 @@ fn summarize_measures<'a>(
     let [mut admitted, mut acknowledgements, mut after_acknowledgement] =
         <[Histogram; 3]>::default();
     let [mut counts, mut honest_counts] = [PaymentCounts::default(); 2];
+    let mut delay_counter = DelayCounter::new(run.chain_id, timeline);
     for payment in payments {
         let MeasuredPayment { result, is_acknowledged, latency_ms, has_latency, .. } = payment;
-        let has_honest_entry =
-            !is_acknowledged || result.find_honest_acknowledgement(timeline).is_some();
+        let honest_acknowledgement = result.find_honest_acknowledgement(timeline);
+        let has_honest_entry = !is_acknowledged || honest_acknowledgement.is_some();
+        if let Some((_, acknowledged_ms)) = honest_acknowledgement {
+            delay_counter.add_payment(acknowledged_ms, payment.block_slot);
+        }
         count_payment(&mut counts, result.state, is_acknowledged);
         if has_honest_entry {
             count_payment(&mut honest_counts, result.state, is_acknowledged);
@@ -262,6 +276,7 @@ fn summarize_measures<'a>(
             honest_entry: has_byzantine_node.then(|| HonestEntryMeasures {
                 payments: add_overdue_counts(honest_counts, inclusion),
                 finality_latency_ms: honest_finality.compute_percentiles(),
+                proposer_delays: delay_counter.delays,
             }),
         },
     }
@@ -277,7 +292,7 @@ pub(super) fn measure_payments(
     let History { run, timeline, observations, .. } = history;
     let reports = index_reports(&observations.blocks, timeline, liveness);
     let iter_payments = || iter_measured_payments(run, &reports, results, merchant_times);
-    let summary = summarize_measures(iter_payments(), timeline, inclusion);
+    let summary = summarize_measures(iter_payments(), run, timeline, inclusion);
     let load_ms = run.scenario.get_duration_ms();
     let run_ms = run.end_ms.saturating_sub(run.start_ms).max(load_ms);
     let period_ms = run_ms.div_ceil(MAX_PERIODS).next_multiple_of(timeline.get_slot_ms());

@@ -1,6 +1,7 @@
 //! `slotfin check`: reads a run's records, applies the six checks, and writes the reports.
 
 mod audit;
+mod censorship;
 mod changes;
 mod chart;
 mod clients;

@@ -69,6 +69,23 @@ pub struct HonestEntryMeasures {
     pub payments: PaymentCounts,
     /// Their finality latency.
     pub finality_latency_ms: Percentiles,
+    /// Which of them missed a block.
+    #[serde(default)]
+    pub proposer_delays: ProposerDelays,
+}
+
+/// The acknowledged payments that missed the block of a slot in which they were *due*: one that
+/// started over an interval after the acknowledgement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposerDelays {
+    /// The payments that missed any such slot.
+    pub delayed: u64,
+    /// Those that missed a slot in whose ranking a fault-free node preceded all Byzantine ones.
+    pub past_honest_proposer: u64,
+    /// The most slots that a payment missed.
+    pub max_delay_slots: u64,
+    /// The longest time from an acknowledgement to the start of a missed slot.
+    pub max_omitted_age_ms: u64,
 }
 
 impl fmt::Display for Latencies {
@@ -76,11 +93,24 @@ impl fmt::Display for Latencies {
         if let Some(latency) = self.pre_fault_latency_ms {
             writeln!(formatter, "  before the first fault: {latency}")?;
         }
-        if let Some(HonestEntryMeasures { payments, finality_latency_ms }) = self.honest_entry {
+        if let Some(HonestEntryMeasures { payments, finality_latency_ms, proposer_delays }) =
+            self.honest_entry
+        {
             writeln!(
                 formatter,
                 "  at honest entry nodes: {finality_latency_ms}; {} refused, {} expired",
                 payments.refused, payments.expired
+            )?;
+            let ProposerDelays {
+                delayed,
+                past_honest_proposer,
+                max_delay_slots,
+                max_omitted_age_ms,
+            } = proposer_delays;
+            writeln!(
+                formatter,
+                "  delayed by proposers: {delayed}, by up to {max_delay_slots} slots and at an age of up \
+                 to {max_omitted_age_ms} ms; {past_honest_proposer} past an honest proposer"
             )?;
         }
         writeln!(
