@@ -2,6 +2,7 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { normalizeAccount } from "./account.js";
+import { findDenyingNode } from "./cross-check.js";
 import { LaneError, NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { type Cursor, followBlocks } from "./follower.js";
 import { normalizeKey, parseHex } from "./hex.js";
@@ -71,6 +72,10 @@ export type SettlementResult = TerminalStatus | NotAcceptedError | UndecidedErro
 
 function convertWallet<Signer extends LaneSigner>(signer: Wallet | Signer) {
   return "signPrefix" in signer ? signer : TransactionSigner.from(signer);
+}
+
+function formatLanePath(sender: Account, lane: Hex): string {
+  return `/v1/accounts/${normalizeAccount(sender)}/lanes/${bytesToHex(parseHex("lane", lane, 16))}`;
 }
 
 /** A failed read leaves open what earlier calls have written to a lane. */
@@ -151,8 +156,7 @@ export class Client {
     minHeight = 0,
     signal?: AbortSignal,
   ): Promise<LaneRecord> {
-    const path = `/v1/accounts/${normalizeAccount(sender)}/lanes/${bytesToHex(parseHex("lane", lane, 16))}`;
-    return this.#getJson(`${path}?min_height=${minHeight}`, signal);
+    return this.#getJson(`${formatLanePath(sender, lane)}?min_height=${minHeight}`, signal);
   }
 
   /**
@@ -257,7 +261,7 @@ export class Client {
    * @throws {NotAcceptedError | UndecidedError}
    */
   submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#settler.submitToNodes(signed, undefined, signal);
+    return this.#settler.sendSubmission(signed, signal);
   }
 
   /**
@@ -306,7 +310,7 @@ export class Client {
 
   /** `submitPayment` for a transaction. */
   submitTransaction(signed: SignedTransaction, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#settler.submitToNodes(signed, undefined, signal);
+    return this.#settler.sendSubmission(signed, signal);
   }
 
   /** `settlePayment` for a transaction. */
@@ -332,6 +336,12 @@ export class Client {
       getMaxRefusalHeight: () => Math.max(...this.#pool.nodes.map((node) => node.finalizedHeight)),
       chooseExpirySlot: (signal) => this.#chooseExpirySlot(signal),
       getLane: (...args) => this.getLane(...args),
+      isLaneEndDisputed: async (sender, { lane, count }, signal) => {
+        const hasEnd = async (node: Node, signal: AbortSignal) =>
+          (await node.fetchJson<LaneRecord>(formatLanePath(sender, lane), { signal })).count <=
+          count;
+        return (await findDenyingNode(this.#pool, hasEnd, signal)) !== undefined;
+      },
       submitTransaction: (...args) => this.submitTransaction(...args),
       waitForTransaction: (...args) => this.#settler.waitForSubmission(...args),
     };

@@ -2,6 +2,7 @@
 // effect at most once; nothing here signs a replacement. `Client` documents the public methods.
 
 import { runInScope } from "./cancellation.js";
+import { findDenyingNode } from "./cross-check.js";
 import { NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
@@ -42,6 +43,31 @@ export class Settler {
   }
 
   async getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#crossCheckFailure(await this.#readPaymentStatus(id, signal), signal);
+  }
+
+  /** Throws if other nodes dispute `declined` or `expired`, after which a caller may sign a replacement. */
+  async #crossCheckFailure<Status extends PaymentStatus>(response: Status, signal?: AbortSignal) {
+    const { id, status } = response;
+    if (status !== "declined" && status !== "expired") return response;
+    const hasStatus = async (node: Node, signal: AbortSignal) =>
+      (await this.#fetchPaymentStatus(node, id, 0, signal)).status === status;
+    const node = await findDenyingNode(this.#pool, hasStatus, signal);
+    if (!node) return response;
+    // The node that has answered may have withheld the payment, so a repetition avoids it.
+    this.#pool.preferredNode = node;
+    const detail = `another node reports ${status}, but this one denies it`;
+    throw new NodeError(node.url, "no_response", detail);
+  }
+
+  #crossCheckSubmission(response: PaymentStatus, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#crossCheckFailure(response, signal).catch((error) => {
+      throw error instanceof NodeError ? new UndecidedError(response.id, error) : error;
+    });
+  }
+
+  /** One node's status, without a cross-check. */
+  async #readPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
     const normalizedId = normalizeKey("id", id);
     return this.#pool.tryNodes(
       (node, signal) => this.#fetchPaymentStatus(node, normalizedId, 0, signal),
@@ -49,8 +75,12 @@ export class Settler {
     );
   }
 
+  async sendSubmission(signed: Submission, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#crossCheckSubmission(await this.#submitToNodes(signed, undefined, signal), signal);
+  }
+
   /** With `minSlot`, a node gets the payment only once it has finalized that slot. */
-  async submitToNodes(
+  async #submitToNodes(
     signed: Submission,
     minSlot?: number,
     signal?: AbortSignal,
@@ -79,7 +109,7 @@ export class Settler {
       if (!(error instanceof NodeError)) throw error;
       // The refusal `expired` excludes only future blocks. The status covers all of them.
       if (error.code === "expired") {
-        const response = await this.getPaymentStatus(signed.id, signal).catch(() => undefined);
+        const response = await this.#readPaymentStatus(signed.id, signal).catch(() => undefined);
         this.#checkPaymentChain(signed);
         if (response && response.status !== "unknown") return response;
         isUndecided = true;
@@ -95,6 +125,7 @@ export class Settler {
         (recordAnswer) => this.#resubmitPayment(signed, recordAnswer, signal),
         signal,
       );
+      await this.#crossCheckSubmission(response, signal);
       if (isTerminal(response)) return response;
     } catch (error) {
       // An earlier call may have submitted the payment.
@@ -144,14 +175,14 @@ export class Settler {
     signal?: AbortSignal,
   ): Promise<PaymentStatus> {
     try {
-      return await this.submitToNodes(signed, undefined, signal, reportRefusal);
+      return await this.#submitToNodes(signed, undefined, signal, reportRefusal);
     } catch (error) {
       if (!(error instanceof NotAcceptedError && isConclusive(error.cause))) throw error;
     }
     const status = await this.#pool.fetchClockStatus(signal).catch((error) => {
       throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
     });
-    return this.submitToNodes(signed, computeCurrentSlot(status), signal, reportRefusal);
+    return this.#submitToNodes(signed, computeCurrentSlot(status), signal, reportRefusal);
   }
 
   /** Throws `error` only if a node of the payment's chain has also looked up its id in vain. */
@@ -161,7 +192,7 @@ export class Settler {
     this.#checkPaymentChain(signed);
     if (LOOKUP_REFUSAL_CODES.includes(error.cause.code) || isExhaustedLimit(error.cause))
       throw error;
-    const { status } = await this.getPaymentStatus(signed.id, signal).catch((cause) => {
+    const { status } = await this.#readPaymentStatus(signed.id, signal).catch((cause) => {
       throw cause instanceof NodeError ? undecided : cause;
     });
     if (status === "unknown" || status === "expired") throw error;
@@ -172,12 +203,13 @@ export class Settler {
     const longPoll = { node: this.#pool.preferredNode };
     if (this.#pool.nodes.length === 1)
       return this.#pollNodesInTurn(normalizedId, longPoll, signed, signal);
-    return runInScope(signal, (signal) =>
+    const response = await runInScope(signal, (signal) =>
       Promise.race([
         this.#pollNodesInTurn(normalizedId, longPoll, signed, signal),
         this.#sendHedgedPolls(normalizedId, longPoll, signal),
       ]),
     );
+    return this.#crossCheckFailure(response, signal);
   }
 
   async #sendHedgedPolls(
@@ -224,7 +256,7 @@ export class Settler {
       if (response && isTerminal(response)) return response;
       // A refusal says nothing about the first submission; the status decides.
       if (response?.status === "unknown" && signed)
-        await this.submitToNodes(signed, undefined, signal).catch(() => {});
+        await this.#submitToNodes(signed, undefined, signal).catch(() => {});
       await this.#pool.delayRetry(startMs, signal);
     }
   }

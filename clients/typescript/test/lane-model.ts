@@ -128,6 +128,7 @@ export class ModelChain {
     return {
       getSlotDurationMs: () => 0,
       getMaxRefusalHeight: () => this.height,
+      isLaneEndDisputed: async () => false,
       chooseExpirySlot: (signal) =>
         transmitMessage(signal, lost).then(() => [CHAIN_ID, this.height + 15]),
       getLane: async (_sender, _lane, minHeight, signal) => {

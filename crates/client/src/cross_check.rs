@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt as _, stream};
+use slotfin_types::{
+    AccountKey, Height,
+    api::{PaymentResponse, PaymentStatus},
+};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, LanePosition, SubmitError, client::ClockSample};
 
 /// The node that has answered, and another one.
 const MIN_CONFIRMATION_COUNT: usize = 2;
@@ -15,36 +19,100 @@ const MAX_NODE_DURATION: Duration = Duration::from_secs(30);
 const POLLS_PER_SLOT: u32 = 8;
 
 impl Client {
+    /// `response`, unless its status is terminal and [disputed](Client::is_result_disputed). Every call
+    /// applies this to `declined` and `expired`, after which a caller may sign a replacement.
+    pub async fn cross_check_status(
+        &self,
+        response: PaymentResponse,
+    ) -> Result<PaymentResponse, ClientError> {
+        let PaymentResponse { id, status, .. } = response;
+        let has_status =
+            |node: Self| async move { Ok(node.read_payment_status(id).await?.status == status) };
+        if status.is_terminal()
+            && let Some(index) = self.find_denying_node(has_status).await
+        {
+            // The node that has answered may have withheld the payment, so a repetition avoids it.
+            self.set_preferred_index(index);
+            let cause = format!("another node reports {status}, but this one denies it");
+            return Err(self.nodes[index].endpoint.create_error(cause));
+        }
+        Ok(response)
+    }
+
+    /// [`Client::cross_check_status`], except that `finalized` costs no request.
+    pub(crate) async fn cross_check_failure(
+        &self,
+        response: PaymentResponse,
+    ) -> Result<PaymentResponse, ClientError> {
+        match response.status {
+            PaymentStatus::Declined | PaymentStatus::Expired => {
+                Box::pin(self.cross_check_status(response)).await
+            }
+            _ => Ok(response),
+        }
+    }
+
+    /// [`Client::cross_check_failure`] for the answer to a submission.
+    pub(crate) async fn cross_check_submission(
+        &self,
+        response: PaymentResponse,
+    ) -> Result<PaymentResponse, SubmitError> {
+        (self.cross_check_failure(response).await)
+            .map_err(|error| SubmitError::Undecided(response.id, error))
+    }
+
+    /// Whether it is [disputed](Client::is_result_disputed) that the lane of `sender` ends at `position`.
+    pub async fn is_lane_end_disputed(&self, sender: AccountKey, position: LanePosition) -> bool {
+        self.is_result_disputed(|node| async move {
+            Ok(node.get_lane(sender, position.lane, Height(0)).await?.count <= position.count)
+        })
+        .await
+    }
+
     /// Whether fewer than two nodes confirm a finalized result, and one denies it. `has_result` asks a
     /// client of one node. A node that fails or lags denies nothing, so one healthy node suffices. One
     /// of another chain denies every result, unless the options have a `chain_id`.
-    pub async fn is_result_disputed(
+    pub async fn is_result_disputed<F: Future<Output = Result<bool, ClientError>>>(
         &self,
-        has_result: impl AsyncFn(&Self) -> Result<bool, ClientError>,
+        has_result: impl Fn(Self) -> F,
     ) -> bool {
-        let nodes = self.disable_retries().split_by_node();
-        if nodes.len() < MIN_CONFIRMATION_COUNT {
-            return false;
+        self.find_denying_node(has_result).await.is_some()
+    }
+
+    /// The index of a node that denies a disputed result.
+    async fn find_denying_node<F: Future<Output = Result<bool, ClientError>>>(
+        &self,
+        has_result: impl Fn(Self) -> F,
+    ) -> Option<usize> {
+        if self.nodes.len() < MIN_CONFIRMATION_COUNT {
+            return None;
         }
-        let mut answers = stream::iter(&nodes)
-            .map(|node| timeout(MAX_NODE_DURATION, node.poll_result(&has_result)))
+        let nodes = self.node_clients.get_or_init(|| self.disable_retries().split_by_node());
+        let has_result = &has_result;
+        let mut answers = stream::iter(0..nodes.len())
+            .map(|position| async move {
+                let index = self.failover_order[position];
+                (index, timeout(MAX_NODE_DURATION, nodes[index].poll_result(has_result)).await)
+            })
             .buffer_unordered(MAX_CONCURRENT_NODES);
-        let (mut confirmation_count, mut is_denied) = (0, false);
-        while let Some(answer) = answers.next().await {
-            let answer = answer.ok().flatten();
-            confirmation_count += usize::from(answer == Some(true));
-            is_denied |= answer == Some(false);
+        let (mut confirmation_count, mut denying_index) = (0, None);
+        while let Some((index, answer)) = answers.next().await {
+            match answer.ok().flatten() {
+                Some(true) => confirmation_count += 1,
+                Some(false) => denying_index = Some(index),
+                None => {}
+            }
             if confirmation_count == MIN_CONFIRMATION_COUNT {
-                return false;
+                return None;
             }
         }
-        is_denied
+        denying_index
     }
 
     /// On this chain, `false` only once this client's node has finalized the slot in which the question began.
-    async fn poll_result(
+    async fn poll_result<F: Future<Output = Result<bool, ClientError>>>(
         &self,
-        has_result: &impl AsyncFn(&Self) -> Result<bool, ClientError>,
+        has_result: &impl Fn(Self) -> F,
     ) -> Option<bool> {
         let mut first_slot = None;
         loop {
@@ -55,12 +123,12 @@ impl Client {
                 }
                 result => result.ok()?,
             };
-            if has_result(self).await.ok()? {
+            if has_result(self.clone()).await.ok()? {
                 return Some(true);
             } else if !status.is_ready() || status.is_stale {
                 return None;
             } else if status.finalized.checkpoint_slot
-                >= *first_slot.get_or_insert(status.current_slot)
+                >= *first_slot.get_or_insert(ClockSample::new(&status).current_slot)
             {
                 return Some(false);
             }

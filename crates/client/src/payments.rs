@@ -70,7 +70,8 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.submit_to_nodes(Submission::Payment(signed), None, &|| {}).await
+        let response = self.submit_to_nodes(Submission::Payment(signed), None, &|| {}).await?;
+        self.cross_check_submission(response).await
     }
 
     /// With `min_slot`, a node gets the payment only once it has finalized that slot.
@@ -107,7 +108,7 @@ impl Client {
         };
         // The refusal `expired` excludes only future blocks. The status covers all of them.
         if error.get_code() == Some(ErrorCode::Expired) {
-            return match self.get_payment_status(signed.get_id()).await {
+            return match self.read_payment_status(signed.get_id()).await {
                 Ok(response) if response.status != PaymentStatus::Unknown => {
                     self.check_chain(signed).map(|()| response)
                 }
@@ -128,7 +129,8 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.resubmit_to_nodes(Submission::Payment(signed), &|| {}).await
+        let response = self.resubmit_to_nodes(Submission::Payment(signed), &|| {}).await?;
+        self.cross_check_submission(response).await
     }
 
     async fn resubmit_to_nodes(
@@ -149,7 +151,7 @@ impl Client {
         };
         self.check_chain(signed)?;
         if !refusal.follows_lookup() {
-            let Ok(response) = self.get_payment_status(signed.get_id()).await else {
+            let Ok(response) = self.read_payment_status(signed.get_id()).await else {
                 return Err(SubmitError::Undecided(signed.get_id(), refusal));
             };
             if !matches!(response.status, PaymentStatus::Unknown | PaymentStatus::Expired) {
@@ -176,7 +178,12 @@ impl Client {
         let (hedge_delay, refusal) = (self.get_hedge_delay().unwrap_or_default(), Notify::new());
         let report_refusal = || refusal.notify_one();
         let submission = Box::pin(self.resubmit_to_nodes(signed, &report_refusal));
-        match self.submission_window.run_submission(hedge_delay, &refusal, submission).await {
+        let result =
+            match self.submission_window.run_submission(hedge_delay, &refusal, submission).await {
+                Ok(response) => self.cross_check_submission(response).await,
+                error => error,
+            };
+        match result {
             Ok(response) if response.status.is_terminal() => Ok(response),
             Err(error @ SubmitError::NotAccepted(_)) => Err(error),
             _ => self.wait_for_submission(signed).await,
@@ -240,14 +247,15 @@ impl Client {
             );
             polls.await
         };
-        tokio::select! {
+        let response = tokio::select! {
             biased;
-            result = self.poll_nodes_in_turn(polled_index, id, signed) => result,
+            result = self.poll_nodes_in_turn(polled_index, id, signed) => result?,
             (index, response) = hedged_polls => {
                 self.set_preferred_index(index);
-                Ok(response)
+                response
             }
-        }
+        };
+        self.cross_check_failure(response).await
     }
 
     async fn poll_nodes_in_turn(

@@ -112,7 +112,8 @@ impl Client {
         &self,
         transaction: &TransactionWithId,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.submit_to_nodes(Submission::Transaction(transaction), None, &|| {}).await
+        let submission = Submission::Transaction(transaction);
+        self.cross_check_submission(self.submit_to_nodes(submission, None, &|| {}).await?).await
     }
 
     /// [`Client::settle_payment`] for a transaction.

@@ -116,17 +116,14 @@ pub fn report_undecided(id: PaymentId, cause: impl std::fmt::Display) -> Payment
     PaymentResponse::without_block(id, PaymentStatus::Unknown)
 }
 
-/// `response`, or the status `unknown` if it is terminal and the other nodes of `--node` dispute it.
+/// `response`, or the status `unknown` if it is `finalized` and the other nodes of `--node` dispute it.
+/// The client has already cross-checked any other terminal status.
 pub async fn cross_check_status(client: &Client, response: PaymentResponse) -> PaymentResponse {
-    let PaymentResponse { id, status, .. } = response;
-    let has_status = async |node: &Client| Ok(node.get_payment_status(id).await?.status == status);
-    match status.is_terminal() && client.is_result_disputed(has_status).await {
-        true => report_undecided(
-            id,
-            format!("one node reports {status}, but another denies it; check --node"),
-        ),
-        false => response,
+    if response.status != PaymentStatus::Finalized {
+        return response;
     }
+    (client.cross_check_status(response).await)
+        .unwrap_or_else(|cause| report_undecided(response.id, cause))
 }
 
 /// [`cross_check_status`] for the result of a submission.

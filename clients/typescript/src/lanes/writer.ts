@@ -46,6 +46,8 @@ export interface LaneNetwork {
   getMaxRefusalHeight(): number;
   chooseExpirySlot(signal: AbortSignal): Promise<[chainId: Hex, expirySlot: number]>;
   getLane(sender: Hex, lane: Hex, minHeight: number, signal: AbortSignal): Promise<LaneRecord>;
+  /** Whether fewer than two nodes confirm that the lane ends at `position`, and one shows more. */
+  isLaneEndDisputed(sender: Hex, position: LanePosition, signal: AbortSignal): Promise<boolean>;
   submitTransaction(signed: SignedTransaction, signal: AbortSignal): Promise<PaymentStatus>;
   waitForTransaction(signed: SignedTransaction, signal: AbortSignal): Promise<TerminalStatus>;
 }
@@ -160,8 +162,12 @@ export class LaneWriter {
       ) {
         const index =
           operation_index === undefined ? undefined : failure.startIndex + operation_index;
-        if (this.#openTransactions.size === 0)
-          throw new LaneError("rejected", failure.message, this.#progress, decline_code, index);
+        if (this.#openTransactions.size === 0) {
+          const { message } = failure;
+          throw (await this.network.isLaneEndDisputed(this.signer.sender, position, signal))
+            ? new LaneError("undecided", `one node reports "${message}", but another denies it`)
+            : new LaneError("rejected", message, this.#progress, decline_code, index);
+        }
         const open = [...this.#openTransactions.values()];
         await Promise.allSettled(
           open.map(async (signed) =>

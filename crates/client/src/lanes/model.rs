@@ -231,6 +231,10 @@ impl LaneNetwork for ModelNetwork {
         Height(self.chain.lock().get_height())
     }
 
+    async fn is_lane_end_disputed(&self, _: AccountKey, _: crate::LanePosition) -> bool {
+        false
+    }
+
     async fn choose_expiry_slot(&self) -> Result<(Hash, u32), ClientError> {
         let expiry_slot = self.chain.lock().get_height() as u32 + 15;
         self.transmit_message().await.map(|()| (CHAIN_ID, expiry_slot))

@@ -7,7 +7,7 @@ use slotfin_types::{
     api::{LaneResponse, PaymentResponse},
 };
 
-use crate::{Client, ClientError, SubmitError, TransactionWithId};
+use crate::{Client, ClientError, LanePosition, SubmitError, TransactionWithId};
 
 /// An undocumented method is that of [`Client`] with the same name.
 #[allow(async_fn_in_trait, reason = "no other crate can name this trait")]
@@ -25,6 +25,8 @@ pub trait LaneNetwork {
         lane: LaneId,
         min_height: Height,
     ) -> Result<LaneResponse, ClientError>;
+
+    async fn is_lane_end_disputed(&self, sender: AccountKey, position: LanePosition) -> bool;
 
     async fn submit_transaction(
         &self,
@@ -58,6 +60,10 @@ impl LaneNetwork for Client {
         min_height: Height,
     ) -> Result<LaneResponse, ClientError> {
         self.get_lane(sender, lane, min_height).await
+    }
+
+    async fn is_lane_end_disputed(&self, sender: AccountKey, position: LanePosition) -> bool {
+        self.is_lane_end_disputed(sender, position).await
     }
 
     async fn submit_transaction(

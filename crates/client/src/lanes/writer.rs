@@ -62,6 +62,13 @@ pub struct Rejection {
     pub message: String,
 }
 
+impl Rejection {
+    /// The error if another node shows that the lane has applied more operations.
+    pub fn to_disputed_error(&self) -> LaneError {
+        LaneError::Undecided(format!("one node reports \"{self}\", but another denies it"))
+    }
+}
+
 /// Why a [`LaneWriter`] has stopped. After any of these, it is safe to write the same lane again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LaneError {
@@ -86,8 +93,6 @@ struct Failure {
     rejection: Rejection,
     /// Whether a new transaction would fail too.
     is_lasting: bool,
-    /// The transaction's terminal status, unless it was refused or never sent.
-    status: Option<Box<PaymentResponse>>,
 }
 
 impl Failure {
@@ -95,7 +100,7 @@ impl Failure {
         let (decline_code, error_code, operation_index) = Default::default();
         let message = message.to_string();
         let rejection = Rejection { decline_code, error_code, operation_index, message };
-        Self { start_index, rejection, is_lasting, status: None }
+        Self { start_index, rejection, is_lasting }
     }
 
     fn with_decline(mut self, code: Option<DeclineCode>, operation_index: Option<u8>) -> Self {
@@ -118,7 +123,6 @@ struct WriterState {
     progress_time: Instant,
     /// The last reason for a lack of progress.
     last_cause: Option<String>,
-    rejection_status: Option<PaymentResponse>,
     /// The sent transactions that a node may hold.
     open_transactions: HashMap<PaymentId, TransactionWithId>,
     /// A declined id stays declined, so its replacement needs another expiry slot.
@@ -164,7 +168,6 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
             progress: LaneProgress::default(),
             progress_time: Instant::now(),
             last_cause: None,
-            rejection_status: None,
             open_transactions: HashMap::new(),
             min_expiry_slot: 0,
             max_signed_expiry_slot: 0,
@@ -176,11 +179,6 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
     /// What the writer has seen so far. It may be called during [`Self::write_operations`].
     pub fn get_progress(&self) -> LaneProgress {
         self.state.lock().progress
-    }
-
-    /// The one node's status on which the last [`LaneError::Rejected`] rests. `None` after a refusal.
-    pub fn get_rejection_status(&self) -> Option<PaymentResponse> {
-        self.state.lock().rejection_status
     }
 
     /// Reads the lane as of `min_height` or later, and compares it with the operations.
@@ -266,10 +264,13 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
             failure.take_if(|failure| {
                 !failure.is_lasting || failure.start_index != progress.applied_count
             });
-            if let Some(Failure { rejection, status, .. }) = &failure {
+            if let Some(Failure { rejection, .. }) = &failure {
                 let open = Vec::from_iter(self.state.lock().open_transactions.values().cloned());
                 if open.is_empty() {
-                    self.state.lock().rejection_status = status.as_deref().copied();
+                    let end = self.start.add_operations(&self.operations[..progress.applied_count]);
+                    if self.network.is_lane_end_disputed(self.signer.get_sender(), end).await {
+                        return Err(rejection.to_disputed_error());
+                    }
                     return Err(LaneError::Rejected(rejection.clone()));
                 }
                 join_all(open.iter().map(|transaction| self.wait_for_transaction(transaction)))
@@ -464,9 +465,8 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
             state.min_expiry_slot = state.max_signed_expiry_slot.saturating_add(1);
         }
         // An earlier decline is that of an equal id from another writer. Its cause may be gone.
-        let failure = Failure::new(start_index, message, height > round_start.height)
-            .with_decline(response.decline_code, response.operation_index);
-        Err(Failure { status: Some(response.into()), ..failure })
+        Err(Failure::new(start_index, message, height > round_start.height)
+            .with_decline(response.decline_code, response.operation_index))
     }
 
     fn convert_refusal(

@@ -1,6 +1,7 @@
 //! Failures that real nodes cannot produce on demand, from mock nodes on loopback.
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod cross_checks;
 mod shared_cases;
 mod slow_nodes;
 
@@ -650,17 +651,4 @@ async fn a_follower_awaits_a_block_that_every_node_is_slow_to_start() {
         Client::new(urls, options).unwrap().follow_payments(AccountKey::default(), Height(1));
     let block = timeout(Duration::from_secs(60), follower.receive_block()).await;
     assert_eq!(block.unwrap().unwrap().height, Height(1));
-}
-
-/// The caller may sign a replacement after `expired`.
-#[tokio::test]
-#[should_panic(expected = "the second node still holds the payment")]
-async fn known_issue_a_settlement_believes_one_node_beside_an_honest_one() {
-    let client =
-        start_nodes([PaymentStatus::Expired, PaymentStatus::Pending].map(mock_status)).await;
-    let result = client.settle_payment(&sign_vector(&client).await).await;
-    assert!(
-        !result.is_ok_and(|response| response.status == PaymentStatus::Expired),
-        "the second node still holds the payment"
-    );
 }

@@ -66,16 +66,12 @@ impl SigningAttempts {
             return Some(cross_check_result(client, result).await);
         };
         // A node without the id fails to give a receipt, so only its status denies the signature.
-        let has_signature = async |node: &Client, is_own: bool| {
+        let has_signature = async |node: Client, is_own: bool| {
             Ok(node.get_payment_status(id).await?.status == PaymentStatus::Finalized
-                && is_signature_finalized(node).await? == is_own)
+                && is_signature_finalized(&node).await? == is_own)
         };
         match is_signature_finalized(client).await {
-            Ok(is_own)
-                if client
-                    .is_result_disputed(async |node| has_signature(node, is_own).await)
-                    .await =>
-            {
+            Ok(is_own) if client.is_result_disputed(|node| has_signature(node, is_own)).await => {
                 let cause =
                     "one node reports a finalized signature, but another denies it; check --node";
                 Some(Ok(report_undecided(id, cause)))

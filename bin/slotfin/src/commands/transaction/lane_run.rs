@@ -121,13 +121,18 @@ impl<'a> LaneRun<'a> {
         let rejection = match self.check_funds().await {
             Ok(()) => None,
             Err(error) => match error.downcast_ref() {
-                Some(rejection @ LaneError::Rejected(_)) => Some(rejection.clone()),
+                Some(LaneError::Rejected(rejection)) => Some(rejection.clone()),
                 _ => return Err(error.context("nothing was sent")),
             },
         };
         let (totals, is_repetition) = (self.compute_totals(), self.get_remaining().is_empty());
         let mut result = match (rejection, self.get_remaining()) {
-            (Some(rejection), _) => Err(rejection),
+            (Some(rejection), _) => {
+                match self.client.is_lane_end_disputed(self.sender, self.get_position()).await {
+                    true => Err(rejection.to_disputed_error()),
+                    false => Err(LaneError::Rejected(rejection)),
+                }
+            }
             (None, []) => Ok(self.writer.get_progress()),
             _ => tokio::select! {
                 result = self.writer.write_operations() => result,
@@ -153,13 +158,6 @@ impl<'a> LaneRun<'a> {
             }
             result = Err(LaneError::Undecided(message));
         }
-        if let Err(LaneError::Rejected(rejection)) = &result
-            && self.is_rejection_disputed().await
-        {
-            result = Err(LaneError::Undecided(format!(
-                "one node reports \"{rejection}\", but another denies it; check --node"
-            )));
-        }
         if let Ok(LaneProgress { height, .. }) = result {
             let height = (!is_repetition).then_some(height);
             check_requested_state(self.client, self.sender, self.operations, height).await?;
@@ -167,20 +165,6 @@ impl<'a> LaneRun<'a> {
         let summary =
             Summary::new(totals, self.writer.get_progress(), self.operations, result.err());
         self.options.output.print_verdict(&summary, &summary.format_text(), summary.to_exit_code())
-    }
-
-    /// Whether another node shows more rows, or another status of the transaction that has failed.
-    async fn is_rejection_disputed(&self) -> bool {
-        let (position, response) = (self.get_position(), self.writer.get_rejection_status());
-        let has_rejection = async |node: &Client| {
-            if let Some(response) = response
-                && node.get_payment_status(response.id).await?.status != response.status
-            {
-                return Ok(false);
-            }
-            Ok(node.get_lane(self.sender, position.lane, Height(0)).await?.count <= position.count)
-        };
-        self.client.is_result_disputed(has_rejection).await
     }
 
     async fn report_progress(&self) {
@@ -199,7 +183,7 @@ impl<'a> LaneRun<'a> {
     async fn verify_completion(&self, progress: LaneProgress) -> anyhow::Result<()> {
         let end = self.start.add_operations(self.operations);
         let Some(trust) = self.options.get_trust() else {
-            let has_rows = async |node: &Client| {
+            let has_rows = |node: Client| async move {
                 let record = node.get_lane(self.sender, end.lane, Height(0)).await?;
                 Ok(record.count > end.count || record.digest == end.digest)
             };

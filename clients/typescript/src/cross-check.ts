@@ -1,0 +1,74 @@
+// Asks the other nodes about one node's answer, for a caller that has no genesis to verify it with.
+
+import { Deadline, runInScope, sleep } from "./cancellation.js";
+import type { Node } from "./node.js";
+import { computeCurrentSlot, convertError, type NodePool } from "./node-pool.js";
+
+/** The node that has answered, and another one. */
+const MIN_CONFIRMATION_COUNT = 2;
+const MAX_CONCURRENT_NODES = 8;
+/** A ready node finalizes the current slot well within this time, and any other one becomes stale. */
+const MAX_NODE_DURATION_MS = 30_000;
+const POLLS_PER_SLOT = 8;
+
+type ResultCheck = (node: Node, signal: AbortSignal) => Promise<boolean>;
+
+/** On this chain, `false` only once `node` has finalized the slot in which the question began. */
+async function pollResult(
+  pool: NodePool,
+  node: Node,
+  hasResult: ResultCheck,
+  parent: AbortSignal,
+): Promise<boolean | undefined> {
+  const deadline = new Deadline(parent, MAX_NODE_DURATION_MS);
+  const { signal } = deadline;
+  let firstSlot: number | undefined;
+  try {
+    for (;;) {
+      const status = await pool.fetchCheckedStatus(node, signal);
+      if (await hasResult(node, signal)) return true;
+      if (status.sync_state !== "ready" || status.is_stale) return undefined;
+      firstSlot ??= computeCurrentSlot(status);
+      if (status.finalized.checkpoint_slot >= firstSlot) return false;
+      await sleep(pool.slotDurationMs / POLLS_PER_SLOT, signal);
+    }
+  } catch (error) {
+    parent.throwIfAborted();
+    // Only the first node to answer has chosen the chain, so it could silence all others.
+    const isOtherChain = convertError(node.url, error).code === "wrong_chain";
+    return isOtherChain && !pool.isChainIdGiven ? false : undefined;
+  } finally {
+    deadline.close();
+  }
+}
+
+/**
+ * A node that denies a finalized result, if fewer than two confirm it. A node that fails or lags denies
+ * nothing, so one healthy node suffices. One of another chain denies every result, unless the options
+ * have a `chainId`.
+ */
+export async function findDenyingNode(
+  pool: NodePool,
+  hasResult: ResultCheck,
+  signal?: AbortSignal,
+): Promise<Node | undefined> {
+  if (pool.nodes.length < MIN_CONFIRMATION_COUNT) return undefined;
+  const queue = pool.nodes.values();
+  let confirmationCount = 0;
+  let denyingNode: Node | undefined;
+  return runInScope(
+    signal,
+    (signal) =>
+      new Promise<Node | undefined>((resolve, reject) => {
+        const pollFromQueue = async () => {
+          for (const node of queue) {
+            const answer = await pollResult(pool, node, hasResult, signal);
+            if (answer === false) denyingNode = node;
+            if (answer && ++confirmationCount === MIN_CONFIRMATION_COUNT) return resolve(undefined);
+          }
+        };
+        const polls = Array.from({ length: MAX_CONCURRENT_NODES }, pollFromQueue);
+        Promise.all(polls).then(() => resolve(denyingNode), reject);
+      }),
+  );
+}
