@@ -38,7 +38,8 @@ type CacheEntry = Arc<tokio::sync::RwLock<Weak<BlockJson>>>;
 
 pub(crate) struct BlockCache {
     backend: Arc<dyn Backend>,
-    entries: Mutex<HashMap<Height, CacheEntry>>,
+    /// By [`Backend::get_gap_count`] and height.
+    entries: Mutex<HashMap<(u64, Height), CacheEntry>>,
     retained_blocks: Mutex<VecDeque<Arc<BlockJson>>>,
     reads: ReadQueue,
     /// One unit for each payment of an old block in memory.
@@ -135,13 +136,14 @@ impl BlockCache {
     }
 
     fn get_entry(&self, height: Height) -> CacheEntry {
+        let key = (self.backend.get_gap_count(), height);
         let mut entries = self.entries.lock();
-        if !entries.contains_key(&height) {
+        if !entries.contains_key(&key) {
             entries.retain(|_, entry| {
                 Arc::get_mut(entry).is_none_or(|unused| unused.get_mut().strong_count() > 0)
             });
         }
-        entries.entry(height).or_default().clone()
+        entries.entry(key).or_default().clone()
     }
 
     async fn load_block(&self, height: Height, is_live: bool) -> ApiResult<BlockJson> {

@@ -91,7 +91,9 @@ struct Published {
     tip: BlockHeader,
     /// False while sync rebuilds or replaces the ledger's state.
     is_state_at_tip: bool,
+    /// The tip and its ancestors, without a gap.
     recent_blocks: VecDeque<FinalizedBlock>,
+    gap_count: u64,
     progress: ChainProgress,
     is_history_handed_over: bool,
 }
@@ -122,6 +124,7 @@ impl ChainView {
             tip,
             is_state_at_tip: state.get_finalized_header() == tip,
             recent_blocks: VecDeque::new(),
+            gap_count: 0,
             progress: ChainProgress::default(),
             is_history_handed_over: false,
         });
@@ -148,6 +151,12 @@ impl ChainView {
     pub fn get_recent_block(&self, height: Height) -> Option<FinalizedBlock> {
         let published = self.0.published.read();
         published.recent_blocks.iter().find(|recent| recent.block.header.height == height).cloned()
+    }
+
+    /// How often a sync has moved the tip past blocks. No header may link the earlier blocks to the
+    /// tip then, so a cache must not serve what it has read before this count rose.
+    pub fn get_gap_count(&self) -> u64 {
+        self.0.published.read().gap_count
     }
 
     /// The finalized block at `height`.
@@ -256,6 +265,10 @@ impl ChainView {
         let Some(tip) = blocks.last().map(|last| last.block.header) else { return };
         let mut published = self.0.published.write();
         apply_blocks();
+        if blocks[0].block.header.height > published.tip.height + 1 {
+            published.gap_count += 1;
+            published.recent_blocks.clear();
+        }
         (published.tip, published.is_state_at_tip) = (tip, true);
         let recent_blocks = &mut published.recent_blocks;
         for ExecutedBlock { root, block, ids, chunk_roots, .. } in blocks.iter().cloned() {

@@ -99,6 +99,19 @@ async fn filters_by_recipient_from_one_read_of_the_block() {
 }
 
 #[tokio::test]
+async fn a_cached_block_is_not_served_after_a_sync_has_left_it_unlinked() {
+    let server = TestServer::start();
+    (0..9).for_each(|_| server.node.finalize_block(Vec::new()));
+    for height in [2, 9] {
+        let path = format!("/v1/blocks/{height}?payments=true");
+        assert_eq!(server.get(&path).await.status(), 200);
+        server.node.state.lock().unavailable_heights.insert(Height(height), ErrorCode::Syncing);
+        server.node.state.lock().gap_count += 1;
+        assert_eq!(server.get(&path).await.status(), 503);
+    }
+}
+
+#[tokio::test]
 async fn ends_before_a_missing_block_instead_of_skipping_it() {
     let server = TestServer::start();
     (0..3).for_each(|_| server.node.finalize_block(Vec::new()));
