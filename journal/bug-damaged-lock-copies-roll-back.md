@@ -14,8 +14,13 @@
 | A file that names the saved round, written afterwards | It has the same window, and sets the flag where the duplicate keeps the lock. An earlier release that discards the lock would leave it stale, and so cause a wrong flag. |
 | The duplicate in the mirror | The mirror sets no flag, so three damaged files would still roll back. |
 
-**Still open.** A power loss can drop the duplicate, and usually does, because the next save precedes the kernel's writeback. Damage to both newest copies before the next lock is then a rollback as before. A third of stake must have it to fork the chain. Those files equal the files after a save that a power loss has torn twice, which must not set the flag. Only an fsync between the save and the confirm vote separates them, and that is the fourth.
+**After a power loss.** The duplicate gets its own fsync before the confirm vote if the save's fsyncs have taken at most 20 ms. That closes the case below on such a disk,
+and adds one fsync of a small file to the slot's critical path. An fsync after the vote was rejected by reasoning: it keeps a window, and a slow disk would pay for it too.
+The simulator's disks count as slow, so it shows neither this fsync nor its time. Tests: `damage_to_any_lock_files_of_a_fast_disk_after_a_power_loss_keeps_the_lock_or_sets_the_flag`
+and `a_power_loss_at_any_step_of_a_fast_disks_save_sets_no_flag`.
+
+**Still open on a slower disk.** A power loss can drop the duplicate, and usually does, because the next save precedes the kernel's writeback. Damage to both newest copies before the next lock is then a rollback as before. A third of stake must have it to fork the chain. Those files equal the files after a save that a power loss has torn twice, which must not set the flag. Only an fsync between the save and the confirm vote separates them, and that is the fourth.
 
 **Cost.** One more write of the lock to the page cache for each save; not measured. The format is unchanged: each release takes either of two copies with one sequence number. A power loss that tears the duplicate, together with damage to the other copy, now sets the flag, as a torn save with such damage did.
 
-**Tests.** In `crates/core/tests/signer/lock_damage.rs`: `damage_to_any_lock_files_after_a_kill_keeps_the_lock_or_sets_the_flag`, which tries all 16 subsets, `a_power_loss_after_a_confirm_vote_keeps_the_lock_and_sets_no_flag`, and the expected failure `known_issue_damage_to_two_lock_files_after_a_power_loss_keeps_the_lock_or_sets_the_flag`. In the [model of these files](stored-lock-and-activation-models.md), each stop now loses, tears or keeps the duplicate.
+**Tests.** In `crates/core/tests/signer/lock_damage.rs`: `damage_to_any_lock_files_after_a_kill_keeps_the_lock_or_sets_the_flag`, which tries all 16 subsets, `a_power_loss_after_a_confirm_vote_keeps_the_lock_and_sets_no_flag`, and the expected failure `known_issue_damage_to_two_lock_files_of_a_slow_disk_after_a_power_loss_keeps_the_lock_or_sets_the_flag`. In the [model of these files](stored-lock-and-activation-models.md), each stop now loses, tears or keeps the duplicate.

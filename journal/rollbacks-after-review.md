@@ -2,7 +2,7 @@
 
 **Problem.** A [review](bug-undetected-restore.md#review) refuted three claims that no program can notice a rollback. Any remedy must obey one constraint: a wrong `data_loss` flag on a third of stake halts the chain, so neither a kill, nor a power loss, nor a lying peer may set it.
 
-Damage to both newest copies of the lock is [fixed, except after a power loss](bug-damaged-lock-copies-roll-back.md). The other two stay open.
+Damage to both newest copies of the lock is [fixed, except after a power loss on a slow disk](bug-damaged-lock-copies-roll-back.md). The other two stay open.
 
 ## A replaced process that was killed before it learned that
 
@@ -21,7 +21,11 @@ The third needs more than the review counted:
 - **A statement may count only once its process has recovered.** Otherwise an abandoned trial start flags the intact original, and halts the chain if that node has a third of stake.
 - A wiped peer must regain all statements, a handover must carry them, and 0.2.0 stores none.
 
-That is a new rule beside L4, with a message, a file and a model. The expected failure is `restores::known_issue_a_directory_that_returns_after_its_replacement_is_flagged`.
+**No fix exists without new stored state at the peers.** Compare two histories: the node was down, or a replacement ran meanwhile and is now gone. In the harmful case, the peers that
+the returning directory reaches have restarted, or never met the replacement. Their files record no process of another node, and the directory is the same in both histories, so all its inputs are equal.
+A flag in the first history would halt the chain after an ordinary outage of a third of stake. Signed boot ids in the peers' memory would pass the test below, but not cover that case.
+
+The third design is a new rule beside L4, with a message, a file and a model. The expected failure is `restores::known_issue_a_directory_that_returns_after_its_replacement_is_flagged`.
 
 ## A process that resumes from a snapshot of its memory
 

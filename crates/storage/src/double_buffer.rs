@@ -105,10 +105,11 @@ impl<T: Encode + Decode> DoubleBuffer<T> {
         Ok(())
     }
 
-    /// Writes `value`, which the last save has made durable, to the older copy too, without an fsync.
+    /// Writes `value`, which the last save has made durable, to the older copy too.
     /// Both copies then have the same sequence number, and the next save still overwrites this one.
-    pub(crate) fn duplicate_saved_value(&self, value: &T) -> Result<()> {
-        self.write_record(value)
+    pub(crate) fn duplicate_saved_value(&self, value: &T, needs_sync: bool) -> Result<()> {
+        self.write_record(value)?;
+        if needs_sync { self.files[0].sync_data() } else { Ok(()) }
     }
 
     fn write_older_copy(&mut self, value: &T) -> Result<()> {

@@ -51,7 +51,10 @@ fn vote_in_round_6(disk: &MemoryDisk) -> (Signer, ChainStore) {
 
 /// The disk of a node that has stopped directly after its confirm vote from round 6 to round 7.
 fn create_disk_after_confirm_vote() -> MemoryDisk {
-    let disk = MemoryDisk::default();
+    release_confirm_vote(MemoryDisk::default())
+}
+
+fn release_confirm_vote(disk: MemoryDisk) -> MemoryDisk {
     let (mut signer, mut store) = vote_in_round_6(&disk);
     save_lock(&mut store, Round(6)).unwrap();
     release_vote(&mut signer, [6, 7]).unwrap();
@@ -113,8 +116,33 @@ fn damage_to_any_lock_files_after_a_kill_keeps_the_lock_or_sets_the_flag() {
 }
 
 #[test]
+fn damage_to_any_lock_files_of_a_fast_disk_after_a_power_loss_keeps_the_lock_or_sets_the_flag() {
+    let disk = MemoryDisk::default();
+    disk.set_sync_fast(true);
+    assert_lock_is_kept_or_flag_is_set(&release_confirm_vote(disk).copy_durable_content());
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_a_fast_disks_save_sets_no_flag() {
+    for (seed, operation_count) in (0..400).zip((0..8).cycle()) {
+        let disk = MemoryDisk::default();
+        disk.set_sync_fast(true);
+        let (signer, mut store) = vote_in_round_6(&disk);
+        disk.fail_after(operation_count);
+        let min_round = if save_lock(&mut store, Round(6)).is_ok() { Round(6) } else { Round(4) };
+        drop((signer, store));
+        disk.lose_power(seed);
+        let directory = open_directory(&disk);
+        let lock = ChainStore::open(&directory).unwrap().1.lock.unwrap();
+        assert!(lock.checkpoint.round >= min_round, "seed {seed}");
+        assert_eq!(directory.get_data_loss(), None, "seed {seed}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the lock is rolled back without the flag")]
-fn known_issue_damage_to_two_lock_files_after_a_power_loss_keeps_the_lock_or_sets_the_flag() {
+fn known_issue_damage_to_two_lock_files_of_a_slow_disk_after_a_power_loss_keeps_the_lock_or_sets_the_flag()
+ {
     assert_lock_is_kept_or_flag_is_set(&create_disk_after_confirm_vote().copy_durable_content());
 }
 

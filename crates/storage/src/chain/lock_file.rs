@@ -3,8 +3,9 @@
 //! Until the next save of the watermarks, the lock is the only record of a confirm vote's source.
 //! A damaged copy cannot be distinguished from a torn one, so each save writes two files, and damage
 //! to one of them loses no lock whose save has returned. The save then also overwrites the older
-//! copy of the first buffer, without an fsync. Once that write is on the disk, any damage that loses
-//! the lock leaves that buffer without a value, which sets the `data_loss` flag.
+//! copy of the first buffer. Once that write is on the disk, any damage that loses the lock leaves that
+//! buffer without a value, which sets the `data_loss` flag. It gets an fsync only on a fast disk,
+//! because a slow one would miss the slot with it.
 
 use super::{CertifiedCheckpoint, LOCK_NAME};
 use crate::{
@@ -59,6 +60,6 @@ impl LockFile {
     /// Makes `lock` durable in both buffers, with overlapping fsyncs.
     pub(super) fn save_lock(&mut self, disk: &dyn Disk, lock: &CertifiedCheckpoint) -> Result<()> {
         DoubleBuffer::save_to_all(disk, &mut self.0, lock)?;
-        self.0[0].duplicate_saved_value(lock)
+        self.0[0].duplicate_saved_value(lock, disk.is_sync_fast())
     }
 }
