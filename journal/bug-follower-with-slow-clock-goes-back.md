@@ -34,3 +34,7 @@ An upstream whose clock is ahead by *d* confirms *d* later.
   `time_ms`, so the inputs differ from a correct start's. The follower does not ask, which is a choice and no impossibility. A current relay gave readiness at 12, after a start at 10.
 - The wrong time needs no liar: a current relay that shares the slow clock, as on one host, gave height 6 too.
 - The chain does sign a nonce for a funded wallet: the reference of a payment. That helps a client, but not a follower, which has no key.
+
+**An upstream of 0.2.0.** Until it is ready, a follower now reads `/v1/status` after each report without a time. If that read fails, the report confirms nothing. Only 401, 403 or 404 waive
+the clock, because a proxy may never have passed that route, and its follower must still start. It costs one round trip for each such report.
+The test is `a_follower_reads_the_clock_of_an_earlier_release_from_its_status`.

@@ -1,7 +1,17 @@
 //! `slotfin follow` as a process. The chain's tests cover faulty upstreams.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use axum::{
+    Router,
+    body::Bytes,
+    http::{Method, StatusCode, Uri},
+};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use slotfin_crypto::WalletKey;
 
 use crate::{
@@ -124,6 +134,64 @@ fn a_follower_is_not_ready_below_a_height_that_was_reported_before_its_start() {
         });
         assert_eq!(follower.send_request("/v1/status", None)["sync_state"], "syncing", "{name}");
     }
+}
+
+/// Like 0.2.0, the proxy has its time only in `/v1/status`, where it is `advance_ms` ahead of the node's.
+/// With `refusal`, that route gives only this status.
+async fn start_earlier_upstream(
+    node_address: String,
+    advance_ms: Arc<AtomicU64>,
+    refusal: Option<StatusCode>,
+) -> String {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let forward_request = async move |method: Method, uri: Uri, body: Bytes| {
+        let request = client.request(method, format!("http://{node_address}{uri}")).body(body);
+        let response = request.send().await.unwrap();
+        let (status, body) = (response.status(), response.bytes().await.unwrap());
+        if uri.path() != "/v1/status" {
+            return (status, body);
+        }
+        let mut body: Value = serde_json::from_slice(&body).unwrap();
+        body["time_ms"] = json!(body["time_ms"].as_u64().unwrap() + advance_ms.load(Relaxed));
+        (refusal.unwrap_or(status), body.to_string().into())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(forward_request)).into_future());
+    address
+}
+
+/// To the follower, an upstream whose clock is an hour ahead equals one that lags by an hour, while the
+/// follower's clock is as slow.
+#[test]
+fn a_follower_reads_the_clock_of_an_earlier_release_from_its_status() {
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.slot_duration_ms = 2_000;
+    network.write_genesis();
+    network.write_file("checkpoint.json", "[]");
+    let (node, runtime) = (network.start_node(0), tokio::runtime::Runtime::new().unwrap());
+    node.wait_until_ready();
+    let advance_ms = Arc::new(AtomicU64::new(3_600_000));
+    let [slow, overloaded, hidden] = [
+        ("slow", None),
+        ("overloaded", Some(StatusCode::TOO_MANY_REQUESTS)),
+        ("hidden", Some(StatusCode::NOT_FOUND)),
+    ]
+    .map(|(name, refusal)| {
+        let proxy = start_earlier_upstream(node.api_address.clone(), advance_ms.clone(), refusal);
+        start_follower(&network, name, &[&runtime.block_on(proxy)])
+    });
+    hidden.wait_until_ready();
+    let read_height = |process: &NodeProcess| {
+        wait_for_value(|| process.send_request("/v1/status", None)["finalized"]["height"].as_u64())
+    };
+    let height = read_height(&node) + 2;
+    for follower in [&slow, &overloaded] {
+        wait_until(|| read_height(follower) >= height);
+        assert_eq!(follower.send_request("/v1/status", None)["sync_state"], "syncing");
+    }
+    advance_ms.store(0, Relaxed);
+    slow.wait_until_ready();
 }
 
 #[test]

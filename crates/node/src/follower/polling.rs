@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use rayon::prelude::*;
 use slotfin_chain::{ChainInput, FinalityReport, Relevance, ReportError, decode_candidate};
-use slotfin_types::{Certificate, ChainCommand, Hash, Round, Slot};
+use slotfin_types::{Certificate, ChainCommand, Hash, Round, Slot, UnixMs};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep},
@@ -73,9 +73,7 @@ impl Follower {
             let (result, is_faulty) = match answer {
                 Err(cause) => (Err(cause), false),
                 Ok(Answer { frame, time_ms }) => {
-                    // The upstream read its clock after `uptime_ms`, however late the answer is.
-                    let start_slot = time_ms
-                        .map(|time_ms| self.spec.clock.get_slot(time_ms.saturating_sub(uptime_ms)));
+                    let start_slot = self.find_start_slot(index, uptime_ms, time_ms).await;
                     match self.handle_report(index, &frame, start_slot, &mut state).await {
                         Ok(slot) => (Ok(slot), false),
                         Err(error) => (Err(error.to_string()), true),
@@ -92,6 +90,26 @@ impl Follower {
             }
             min_interval.await;
         }
+    }
+
+    /// The latest slot in which the follower can have started by the upstream's clock. `time_ms` is
+    /// from a report that was requested at `uptime_ms`. Without it, the upstream's status is asked.
+    async fn find_start_slot(
+        &self,
+        index: usize,
+        mut uptime_ms: u64,
+        mut time_ms: Option<UnixMs>,
+    ) -> Option<Slot> {
+        if time_ms.is_none() && !self.status.is_ready() {
+            uptime_ms = self.start_time.elapsed().as_millis() as u64;
+            time_ms = self.upstreams[index].fetch_time().await.unwrap_or_else(|cause| {
+                tracing::warn!(index, "cannot read the upstream's clock: {cause}");
+                // The report then confirms nothing, unless an earlier time bounds the start.
+                Some(UnixMs::MAX)
+            });
+        }
+        // The upstream read its clock after `uptime_ms`, however late the answer is.
+        time_ms.map(|time_ms| self.spec.clock.get_slot(time_ms.saturating_sub(uptime_ms)))
     }
 
     /// Returns the slot of the checkpoint that the upstream claims. By its clock, the follower started

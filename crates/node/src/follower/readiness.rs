@@ -34,7 +34,7 @@ impl Readiness {
     }
 
     /// Records that the upstream at `index` has reported `round`. By its clock, the follower started
-    /// in `start_slot` or earlier. An earlier release sends no time.
+    /// in `start_slot` or earlier. It is `None` if a proxy hides that clock.
     pub fn record_report(&mut self, index: usize, round: Round, start_slot: Option<Slot>) {
         let claim = &mut self.claims[index];
         claim.slot = claim.slot.into_iter().chain(start_slot).min();
@@ -107,7 +107,7 @@ mod tests {
     fn readiness_needs_an_upstream_that_has_finalized_after_the_start_by_its_reports_and_clock() {
         for (reports, expected, case) in [
             (&[(0, 99, Some(99)), (0, 100, Some(100))][..], true, "the tightest bound counts"),
-            (&[(0, 99, None), (0, 100, None)], true, "an earlier release"),
+            (&[(0, 99, None), (0, 100, None)], true, "a hidden clock"),
             (&[(0, 100, None), (0, 100, None)], false, "cut off, without a time"),
             (&[(0, 100, Some(99)), (0, 100, Some(99))], false, "cut off, with a slow clock"),
             (&[(0, 99, None), (1, 100, None)], false, "two cut off at different slots"),

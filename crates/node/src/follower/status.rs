@@ -58,6 +58,10 @@ impl FollowerStatus {
             && head.height <= finalized_header.height + MAX_READY_LAG_SLOTS
     }
 
+    pub(super) fn is_ready(&self) -> bool {
+        self.status.borrow().sync_state == SyncState::Ready
+    }
+
     pub(super) fn is_verified(&self, checkpoint: Checkpoint) -> bool {
         self.status.borrow().justified == checkpoint
     }

@@ -20,6 +20,7 @@ const MAX_OPEN_REQUESTS: usize = 64;
 pub(super) const SOCKETS_PER_UPSTREAM: usize = MAX_OPEN_REQUESTS + 2;
 /// For the answers of one upstream: the largest, and the chain's window beside it.
 const MAX_BUFFERED_BYTES: usize = 24 << 20;
+const MAX_STATUS_BYTES: usize = 1 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time for an exchange, without its `wait_ms`. The chain asks another upstream much earlier.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -162,6 +163,30 @@ impl Upstream {
                 Err(format!("no response to a probe within {PROBE_TIMEOUT:?}"))
             }
         }
+    }
+
+    /// The upstream's clock from its status, for an earlier release, whose reports have no time.
+    /// `None` if a proxy does not expose the route.
+    pub async fn fetch_time(&self) -> Result<Option<UnixMs>, String> {
+        #[derive(serde::Deserialize)]
+        struct Status {
+            time_ms: UnixMs,
+        }
+        let request = self.http.get(format!("{}/v1/status", self.secret_url));
+        let mut response = request.send().await.map_err(describe_error)?;
+        if matches!(response.status().as_u16(), 401 | 403 | 404) {
+            return Ok(None);
+        }
+        response.error_for_status_ref().map_err(describe_error)?;
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_STATUS_BYTES {
+                return Err(format!("the status has more than {MAX_STATUS_BYTES} bytes"));
+            }
+        }
+        let status: Status = serde_json::from_slice(&body).map_err(|error| error.to_string())?;
+        Ok(Some(status.time_ms))
     }
 
     /// The answer to `request`, which `packet` encodes. `None` if the exchange fails.
