@@ -11,10 +11,13 @@ paid names keep their lanes, and all new lanes of one name are the same. Both li
 |---|---|
 | Derive the lane from the folded name | Paid names would pay again. |
 | Do that only if the old lane is unused | An earlier release, or its draft, would still use the old lane, and pay again. |
-| Also look up each other spelling of a folded name | Each `i` triples them, for names as common as `invoice-17`. |
 
-**Limit.** If 0.2.0 has paid `Straße`, then `STRASSE` pays again. The offline functions `LanePosition::from_name` and `getLaneStart` accept every spelling.
+**Names that 0.2.0 has paid.** After `Straße`, `STRASSE` still paid again. So before a lane's first use, the client also reads the lanes of the spellings with `ß` for `ss`, and `ı` or `İ`
+for `i`. If one is used, it refuses the name with that spelling. It cannot adopt that lane, because the rows' references derive from the name.
+This was first rejected for its cost: each `i` triples the spellings. They are now limited to 243, with the fewest replacements first.
 
-**Cost.** Such names must be respelled, and take one more read.
+**Limit.** That covers every spelling of a name with up to five `i`, and two replacements among ten. Rarer letters without a pair, such as ligatures, are not looked up. The offline functions `LanePosition::from_name` and `getLaneStart` accept every spelling.
 
-**Test.** `a_name_whose_other_case_has_another_lane_is_refused_unless_it_has_paid`, and `clients/lane-name-cases.json` in both libraries.
+**Cost.** Such names must be respelled, and take one more read. A new name takes one read for each spelling, 16 at a time: none for `may`, and 9 for `invoice-17`.
+
+**Test.** `a_spelling_that_an_earlier_release_has_paid_does_not_pay_again_in_another_case`, `a_name_whose_other_case_has_another_lane_is_refused_unless_it_has_paid`, and `clients/lane-name-cases.json` in both libraries.

@@ -14,7 +14,7 @@ import { EXPIRY_SLOT_COUNT, Settler } from "./settlement.js";
 import { SignedIds } from "./signed-ids.js";
 import { SigningQueue } from "./signing-queue.js";
 import { MAX_CONCURRENT_SETTLEMENTS } from "./submission-window.js";
-import { checkOperations, foldCase, getLaneStart } from "./transaction-format.js";
+import { checkOperations, foldCase, getLaneStart, listSpellings } from "./transaction-format.js";
 import { type LaneSigner, TransactionSigner } from "./transaction-signer.js";
 import type {
   Account,
@@ -42,6 +42,7 @@ import type {
 import type { Wallet } from "./wallet.js";
 
 const DEFAULT_DRAFT_VALIDITY_MS = 24 * 3_600_000;
+const MAX_CONCURRENT_LANE_READS = 16;
 
 export interface DraftOptions {
   /** For how long the draft can be signed and submitted. Default: a day. */
@@ -160,20 +161,34 @@ export class Client {
   }
 
   /**
-   * `getLaneStart` for a name that a person types. It refuses a spelling such as `Straße` or `NİSAN`,
-   * whose other case has another lane, unless `sender` has already used it.
+   * `getLaneStart` for a name that a person types. Unless `sender` has already used it, it refuses a
+   * spelling such as `Straße` or `NİSAN`, whose other case has another lane, and a name that an earlier
+   * release has paid in such a spelling.
    * @throws {LaneError}
    */
   async getLaneStart(sender: Account, name: string, signal?: AbortSignal): Promise<LanePosition> {
     const [start, foldedName] = [getLaneStart(name), foldCase(name)];
-    if (start.lane === getLaneStart(foldedName).lane) return start;
-    const { count } = await this.getLane(normalizeAccount(sender), start.lane, 0, signal).catch(
-      createUndecidedHandler("the lane"),
-    );
-    if (count > 0) return start;
+    const isFolded = start.lane === getLaneStart(foldedName).lane;
+    const otherSpellings = listSpellings(foldedName).slice(1);
+    const isUsed = async (spelling: string) => {
+      const reading = this.getLane(
+        normalizeAccount(sender),
+        getLaneStart(spelling).lane,
+        0,
+        signal,
+      );
+      return (await reading.catch(createUndecidedHandler("the lane"))).count > 0;
+    };
+    if ((isFolded && otherSpellings.length === 0) || (await isUsed(name))) return start;
+    let expectedName = isFolded ? undefined : foldedName;
+    while (expectedName === undefined) {
+      const group = otherSpellings.splice(0, MAX_CONCURRENT_LANE_READS);
+      if (group.length === 0) return start;
+      expectedName = group[(await Promise.all(group.map(isUsed))).indexOf(true)];
+    }
     throw new LaneError(
       "rejected",
-      `the name "${name}" would pay again in another case; write it as "${foldedName}"`,
+      `the name "${name}" would pay again in another case; write it as "${expectedName}"`,
     );
   }
 

@@ -211,6 +211,31 @@ export function foldCase(name: string): string {
   return normalizeLaneName(folded.replaceAll("i\u0307", "i"));
 }
 
+/** The parts of a folded name, with what else the lower case of `ß`, `ı` and `İ` can have for them. */
+const UNFOLDINGS = [
+  ["ss", "\u00df"],
+  ["i", "\u0131"],
+  ["i", "i\u0307"],
+] as const;
+/** All spellings of a name with five letters `i`. */
+const MAX_SPELLING_COUNT = 243;
+
+/** The normalized names that fold to `foldedName`: itself, and then by their number of replacements. */
+export function listSpellings(foldedName: string): string[] {
+  // Each has the offset after its last replacement. The loop also visits those that it appends.
+  const spellings: [string, number][] = [[foldedName, 0]];
+  for (const [name, firstOffset] of spellings) {
+    for (let offset = firstOffset; offset < name.length; offset++) {
+      for (const [part, replacement] of UNFOLDINGS) {
+        if (!name.startsWith(part, offset) || spellings.length === MAX_SPELLING_COUNT) continue;
+        const spelling = name.slice(0, offset) + replacement + name.slice(offset + part.length);
+        spellings.push([spelling, offset + replacement.length]);
+      }
+    }
+  }
+  return spellings.map(([name]) => name);
+}
+
 /**
  * The start of the lane called `name`. Like `--name`, it is trimmed, and converted to lower case and
  * to one Unicode form. For a name that a person types, use `Client.getLaneStart`.

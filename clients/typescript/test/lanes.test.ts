@@ -291,3 +291,19 @@ test("a name keeps its lane, and is refused if it is new and has another lane in
     else await assert.rejects(start, { code: "rejected", message: new RegExp(`as "${folded}"`) });
   }
 });
+
+test("a name that an earlier release has paid in another case is refused", async (context) => {
+  for (const [paidName, name] of [
+    ["Straße", "STRASSE"],
+    ["İKİNCİ", "ikinci"],
+    ["Kasım", "KASIM"],
+  ] as const) {
+    const client = await createClient(context, ({ url }, response) =>
+      response.end(JSON.stringify({ count: Number(url?.includes(getLaneStart(paidName).lane)) })),
+    );
+    await assert.rejects(client.getLaneStart(wallet.account, name), {
+      code: "rejected",
+      message: new RegExp(`as "${paidName.toLowerCase()}"`),
+    });
+  }
+});
