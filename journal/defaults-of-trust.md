@@ -59,6 +59,6 @@ A tester (a model) tried to refute these decisions.
 - **2 was wrong as built.** One node decided the result beside a healthy one in [four ways](bug-one-node-decides-beside-honest-one.md), which are fixed.
 - **The limit of a single URL holds for a first command,** and covers failures too: that node can fake exit code 1 even with `--genesis`, which proves only a success.
   For later commands it is a choice, as the table says: a verified receipt of a payment that the command has just sent needs no old block.
-- **The libraries still believe one node beside an honest one.** After a false `expired`, a program that signs a replacement pays twice. No argument here excludes a fix.
-  `known_issue_a_settlement_believes_one_node_beside_an_honest_one` shows it.
+- **The libraries believed one node beside an honest one.** That is [fixed for failures](bug-libraries-believe-one-node.md).
+- **The only node could make two equal commands pay three times.** That is [fixed with genesis from the node](bug-only-node-causes-third-payment.md).
 - **1, 3, 4 and 5** were only read. No counterexample was found beyond the limits that they state.

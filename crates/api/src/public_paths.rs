@@ -16,6 +16,7 @@ const PUBLIC_PATHS: &[&str] = &[
     "/v1/events",
     "/v1/status",
     "/v1/validators",
+    "/v1/genesis",
     "/v1/handovers",
     "/v1/finality",
     "/v1/sync",

@@ -18,6 +18,16 @@ const MAX_CONCURRENT_NODES: usize = 8;
 const MAX_NODE_DURATION: Duration = Duration::from_secs(30);
 const POLLS_PER_SLOT: u32 = 8;
 
+/// What the nodes say about a result.
+#[derive(PartialEq, Eq)]
+enum Verdict {
+    Confirmed,
+    /// Fewer than two nodes confirm it, and none denies it.
+    Unconfirmed,
+    /// Fewer than two nodes confirm it, and the one at this index denies it.
+    Denied(usize),
+}
+
 impl Client {
     /// `response`, unless its status is terminal and [disputed](Client::is_result_disputed). Every call
     /// applies this to `declined` and `expired`, after which a caller may sign a replacement.
@@ -29,7 +39,7 @@ impl Client {
         let has_status =
             |node: Self| async move { Ok(node.read_payment_status(id).await?.status == status) };
         if status.is_terminal()
-            && let Some(index) = self.find_denying_node(has_status).await
+            && let Verdict::Denied(index) = self.collect_verdict(has_status).await
         {
             // The node that has answered may have withheld the payment, so a repetition avoids it.
             self.set_preferred_index(index);
@@ -76,16 +86,23 @@ impl Client {
         &self,
         has_result: impl Fn(Self) -> F,
     ) -> bool {
-        self.find_denying_node(has_result).await.is_some()
+        matches!(self.collect_verdict(has_result).await, Verdict::Denied(_))
     }
 
-    /// The index of a node that denies a disputed result.
-    async fn find_denying_node<F: Future<Output = Result<bool, ClientError>>>(
+    /// Whether two nodes confirm a finalized result; see [`Client::is_result_disputed`].
+    pub async fn is_result_confirmed<F: Future<Output = Result<bool, ClientError>>>(
         &self,
         has_result: impl Fn(Self) -> F,
-    ) -> Option<usize> {
+    ) -> bool {
+        self.collect_verdict(has_result).await == Verdict::Confirmed
+    }
+
+    async fn collect_verdict<F: Future<Output = Result<bool, ClientError>>>(
+        &self,
+        has_result: impl Fn(Self) -> F,
+    ) -> Verdict {
         if self.nodes.len() < MIN_CONFIRMATION_COUNT {
-            return None;
+            return Verdict::Unconfirmed;
         }
         let nodes = self.node_clients.get_or_init(|| self.disable_retries().split_by_node());
         let has_result = &has_result;
@@ -103,10 +120,10 @@ impl Client {
                 None => {}
             }
             if confirmation_count == MIN_CONFIRMATION_COUNT {
-                return None;
+                return Verdict::Confirmed;
             }
         }
-        denying_index
+        denying_index.map_or(Verdict::Unconfirmed, Verdict::Denied)
     }
 
     /// On this chain, `false` only once this client's node has finalized the slot in which the question began.

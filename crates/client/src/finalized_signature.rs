@@ -1,14 +1,26 @@
 //! Tells which of several signers of one id the chain has included. A caller may pay again on that
 //! answer, so another signature counts only if it is valid, which needs the secret key.
 
+use std::sync::Arc;
+
 use slotfin_crypto::{verify_payment, verify_transaction};
 use slotfin_types::{Epoch, Hash, Payment, PaymentId, SignedTransaction};
 
-use crate::{Client, ClientError, SignedPayment, TransactionWithId};
+use crate::{Client, ClientError, ReceiptVerifier, SignedPayment, TransactionWithId};
 
 const FORGED_SIGNATURE: &str = "the receipt has no valid signature of this id";
 
 impl Client {
+    /// A clone that compares signatures only with verified receipts. It downloads genesis, which an
+    /// earlier release does not serve, and checks each validator's key on the calling thread.
+    pub async fn require_proven_signatures(&self) -> Result<Self, ClientError> {
+        let verifier = ReceiptVerifier::new(self.fetch_spec().await?)
+            .map_err(|error| ClientError::InvalidConfiguration(error.to_string()))?;
+        let mut client = self.clone();
+        client.signature_verifier = Some(Arc::new(verifier));
+        Ok(client)
+    }
+
     /// Whether the chain holds the id of `signed` with its signature. `false` only if a node shows
     /// another valid signature of that id; see
     /// [`WalletKey::create_unique_signature`](crate::WalletKey::create_unique_signature).
@@ -52,6 +64,11 @@ impl Client {
         let compare_entry = &compare_entry;
         self.try_nodes(|node| async move {
             let receipt = self.request_receipt(node, id, Epoch(0)).await?;
+            if let Some(verifier) = &self.signature_verifier {
+                verifier
+                    .verify_applied(&receipt)
+                    .map_err(|error| node.endpoint.create_error(error))?;
+            }
             compare_entry(&receipt.chain_id, &receipt.payment)
                 .ok_or_else(|| node.endpoint.create_error(FORGED_SIGNATURE.to_owned()))
         })

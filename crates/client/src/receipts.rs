@@ -185,7 +185,7 @@ impl ReceiptVerifier {
         receipt.transaction.clone().ok_or(VerificationError::NoTransaction(receipt.id))
     }
 
-    fn verify_applied<'a>(
+    pub(crate) fn verify_applied<'a>(
         &self,
         receipt: &'a Receipt,
     ) -> Result<&'a BlockHeader, VerificationError> {

@@ -242,12 +242,11 @@ fn a_signature_of_an_equal_command_that_both_nodes_confirm_causes_a_second_id() 
     assert_eq!(pay_beside_equal_command(signers, true), (Some(0), 2));
 }
 
-/// The equal command, whose signature is not finalized, makes the third payment.
+/// The equal command, whose signature is not finalized, would make the third payment.
 #[test]
-#[should_panic(expected = "the command has paid twice")]
-fn known_issue_the_only_node_makes_one_of_two_equal_commands_pay_twice() {
+fn the_only_node_cannot_make_one_of_two_equal_commands_pay_twice() {
     let signers = (Some(Signer::Command), Signer::EqualCommand);
-    assert!(pay_beside_equal_command(signers, false).1 < 2, "the command has paid twice");
+    assert_eq!(pay_beside_equal_command(signers, false), (Some(3), 1));
 }
 
 #[test]

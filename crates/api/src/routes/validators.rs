@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use slotfin_types::{
-    ApprovedChange, ChainSpec, Epoch, Handover, SignedChange,
+    ApprovedChange, ChainSpec, Epoch, Genesis, Handover, SignedChange,
     api::ErrorResponse,
     set_summary::{CompletedChange, PendingChange, SetSummary, ValidatorsResponse},
 };
@@ -71,6 +71,25 @@ fn describe_sets(backend: &dyn Backend) -> Json<ValidatorsResponse> {
         pending_change: pending.map(|approved| describe_change(backend, &approved)),
         last_change: describe_last_change(backend, &spec),
     })
+}
+
+/// `genesis.json`, with one page of its validators.
+///
+/// Ask for further pages until one has fewer than 4,096. The whole file hashes to the chain id, so a
+/// client that knows that id need not trust the node.
+#[utoipa::path(get, path = "/v1/genesis", tag = "validators",
+    params(("from_validator" = Option<u32>, Query,
+        description = "The index of the page's first validator.")),
+    responses((status = 200, description = "The page.", body = Object), DataRouteErrors))]
+pub(super) async fn get_genesis(
+    State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
+    query: QueryParameters,
+) -> ApiResult<Json<Genesis>> {
+    let first_index = query.parse_int32("from_validator")?.unwrap_or(0) as usize;
+    let backend = state.backend.clone();
+    let copy_page = move || Ok(Json(backend.get_spec().genesis.copy_page(first_index)));
+    state.set_summaries.run_read(client, copy_page).await
 }
 
 /// The proof of each change that has taken effect, oldest first.

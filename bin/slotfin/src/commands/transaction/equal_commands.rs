@@ -70,7 +70,27 @@ impl SigningAttempts {
             Ok(node.get_payment_status(id).await?.status == PaymentStatus::Finalized
                 && is_signature_finalized(&node).await? == is_own)
         };
-        match is_signature_finalized(client).await {
+        let mut is_own = is_signature_finalized(client).await;
+        // A node that holds both commands' signatures could show each the other's, and both would pay again.
+        if is_own == Ok(false)
+            && !client.is_result_confirmed(|node| has_signature(node, false)).await
+        {
+            let proving =
+                async { is_signature_finalized(&client.require_proven_signatures().await?).await };
+            is_own = match proving.await {
+                Err(cause) => {
+                    return Some(Ok(report_undecided(
+                        id,
+                        format!(
+                            "one node reports the signature of an equal command, but no second \
+                             node confirms it and no receipt proves it: {cause}"
+                        ),
+                    )));
+                }
+                proven => proven,
+            };
+        }
+        match is_own {
             Ok(is_own) if client.is_result_disputed(|node| has_signature(node, is_own)).await => {
                 let cause =
                     "one node reports a finalized signature, but another denies it; check --node";
