@@ -1,9 +1,11 @@
-# Open: beside a bare quorum, a proposer can omit half of the payments
+# A proposer could omit half of the payments, or all of them behind dust
 
-**Found** as the cost of [the fix for false omissions](false-omissions.md), and listed as a fault by a review (a model). The tolerated omission has not been tried on processes.
+**Found** as the cost of [the first fix for false omissions](false-omissions.md), and listed as a fault by a review (a model). A tester (a model) saw by reading that dust extends it.
 
-**Cause.** Above 32 members, two thirds of the sampled reporters stand for a quorum of holders. With over a sixth of stake unreachable they are none, so `omits_payments` tolerates as many omitted payments as the block holds. A faulty proposer can use that for batches that a quorum does hold, and can raise the count with payments of its own.
+**Cause.** `omits_payments` judged a block by its size. Above 32 members, with over a sixth of stake unreachable, it tolerated as many omitted payments as the block held. In any network, a block of half the limit passed unread. A proposer could fill either with payments of its own.
 
-**Fix to try.** Weigh each poll by the reachable stake, so that only a batch that a quorum probably holds is expected, and remove the tolerance.
+**Fix.** [One rule](false-omissions.md#the-present-rule) for all networks, which counts by origin and by age.
 
-**Test.** `known_issue_a_proposer_omits_half_of_the_payments_beside_a_bare_quorum` in `slotfin-mempool`. An earlier test asserted that omission as right. `a_block_may_omit_a_batch_that_most_reporters_but_no_quorum_hold` now guards what the tolerance is for.
+**Cost.** A faulty proposer can delay an eighth of the newly expected payments by one slot, also in a small network.
+
+**Test.** `dust_excuses_no_omission`, `a_block_may_omit_few_payments_and_none_for_a_second_slot` and `the_omission_of_a_batch_that_a_quorum_holds_is_detected_also_beside_a_bare_quorum` in `slotfin-mempool`. `a_block_may_omit_a_batch_that_most_reporters_but_no_quorum_hold` had a block with two of four payments, from two of three origins, which no sample can tell from the censor of the third test. Its block now holds a payment of each origin, and omits a batch of 100.

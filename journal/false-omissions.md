@@ -14,10 +14,31 @@ the sample is noisy. Among thousands of batches, some voter overestimates one th
 | Scale the poll by the reachable stake | Six of six reporters still hold a batch of 70% of the nodes with a probability of 12%. Blocks, send windows and settling depend on the same estimate. |
 | A longer margin | It weakens the rule in a healthy network, and does not cover a proposer that excludes a batch. |
 | No verdict while much stake is unreachable | An empty block would pass. |
-| **While over a sixth of stake is unreachable, require more omitted payments than the block holds** | Chosen. Empty blocks are still passed over. Healthy networks, and those of up to 32 members, do not change. |
+| While over a sixth of stake is unreachable, require more omitted payments than the block holds | Chosen at first. Empty blocks are still passed over. Healthy networks, and those of up to 32 members, do not change. |
 
 **Result.** That simulation, one of three, had a slot whose vote came at 1,030 ms. With the change, the same slot and proposer would have had 13 such voters, and the run's latest vote came at 455 ms.
 Other changes and a higher cost model lie between the two runs. In eight seeds with the change, 18 verdicts in two slots were false under the old rule, each for at most four payments, and the new rule tolerated all.
 One of those two runs still had a vote at 685 ms, which is not traced. None of the verdicts was in the first slot after the cut, so the simulations do not show that voters notice the cut by then. It has not run on real nodes.
 
-**Cost.** In that state a faulty proposer can delay up to half of the payments until the next honest proposer's slot. The rule applies only once a voter has noticed the unreachable stake.
+**Cost.** In that state a faulty proposer could delay up to half of the payments until the next honest proposer's slot, and all of them behind dust. The rule applied only once a voter had noticed the unreachable stake, and so not beside relays that drop packets.
+
+## The present rule
+
+No estimate of the holders makes a proposer hold every batch, so some tolerance is needed in every state. It must not depend on anything that the proposer can add. `omissions.rs` uses three facts instead.
+
+1. **Noise is new.** A proposer lacks a batch only until its repair. A block may therefore omit an eighth of the payments that are expected for the first time, and none that were expected a slot earlier.
+2. **A flood has only its origins' stake.** The eighth is a mean over the origins by stake. A third of stake that floods raises the tolerance for the others to 19%.
+3. **An honest full block has a structure,** whatever its proposer holds: due batches, then half by stake, then the oldest. A voter requires what follows from that for a quarter of the block.
+
+| Rejected | Why |
+|---|---|
+| A fraction of all expected payments | Dust that is broadcast in time is expected too. Eight times the load in dust excuses everything else. |
+| A block is full if it holds half a limit of *expected* payments | The same. Also, members that flood a bare majority fill honest blocks with payments that voters do not expect. |
+| The voter runs its own selection on the expected batches | The proposer has newer batches, which take the shares that the voter sees unused. |
+| Weigh each poll by the reachable stake | Six of six reporters hold a batch of 89% of the nodes in half of the polls, and relays that drop packets make nobody unreachable. |
+
+**What a censor can still do.** It can delay an eighth of the new payments by one slot. With half a block of dust, it can also delay an origin's payments beyond its share by one slot. If its dust has itself waited a slot, which needs a full or faulty block before, it can delay payments within the share by two slots, and the others until an honest proposer. A real flood does the same.
+
+**CPU time.** A voter looked up every expected payment of a block under half of its limit, and none of a larger one. It now looks up one secretly drawn payment of each batch, and all of the old batches that the block must hold.
+
+The verdict is a local preference, like a demotion, so the model check covers it and no protocol version is needed.

@@ -42,7 +42,7 @@ impl ParentState<'_> {
             && !self.contains_id(self.hash_id(&prepared.id), &prepared.id)
     }
 
-    pub(super) fn hash_id(&self, id: &PaymentId) -> KeyHash {
+    pub fn hash_id(&self, id: &PaymentId) -> KeyHash {
         KeyHash::new(&self.finalized.indexes.hasher, &id.0)
     }
 

@@ -4,6 +4,8 @@ mod build;
 mod import;
 mod replay;
 
+pub use build::Inclusion;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

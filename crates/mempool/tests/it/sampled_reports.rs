@@ -32,23 +32,10 @@ fn detects_omission(reachable_count: usize, holder_count: usize, omitted_count: 
 }
 
 #[test]
-fn a_block_may_omit_a_batch_that_most_reporters_but_no_quorum_hold() {
-    assert!(!detects_omission(28, 25, 2));
-}
-
-#[test]
-fn an_omission_is_detected_if_most_members_are_reachable_or_most_payments_are_omitted() {
+fn the_omission_of_a_batch_that_a_quorum_holds_is_detected_also_beside_a_bare_quorum() {
     assert!(detects_omission(34, 33, 1));
+    assert!(detects_omission(28, 27, 2));
     assert!(detects_omission(28, 27, 3));
-}
-
-#[test]
-#[should_panic(expected = "voters detect the omission of a batch that a quorum holds")]
-fn known_issue_a_proposer_omits_half_of_the_payments_beside_a_bare_quorum() {
-    assert!(
-        detects_omission(28, 27, 2),
-        "voters detect the omission of a batch that a quorum holds"
-    );
 }
 
 /// Node 0 acknowledges a payment just before slot 1. With `has_losing_proposal`, all nodes except

@@ -28,7 +28,10 @@ fn blocks_hold_transactions_only_after_the_activating_block() {
     let prepared =
         prepare_payments(&network.chain.spec.chain_id, &network.ledger.get_reader(), &entries);
     assert!(empty.block.payments.is_empty());
-    assert!(!network.ledger.omits_any_payment(&empty.root, prepared.iter()));
+    let inclusions = network.ledger.inspect_inclusions(&empty.root, |get_inclusion| {
+        Vec::from_iter(prepared.iter().map(get_inclusion))
+    });
+    assert_eq!(inclusions, Some(vec![slotfin_ledger::Inclusion::Impossible; prepared.len()]));
 
     assert_eq!(network.activate_transactions(&entries).payments, []);
     assert_eq!(network.finalize_entries(&entries).payments, entries);
