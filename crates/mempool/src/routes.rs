@@ -11,6 +11,7 @@ use std::sync::Arc;
 use rand::seq::{IteratorRandom as _, SliceRandom as _};
 use rand::{Rng, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use slotfin_consensus::rank_proposers;
 use slotfin_types::{
     Bitfield, BlockHeader, ChainSpec, NodeIndex, Outgoing, Packet, Payment, Regions, RelayTree,
     Slot, Uplinks, hash_parts,
@@ -30,6 +31,10 @@ pub(crate) const RELAY_TERM_SLOTS: u64 = 8;
 /// A node relays on request if it ranks among this multiple of the relays, because peers may not
 /// reach those before it. If every node did, one origin could make all of them broadcast.
 const STANDBY_FACTOR: usize = 3;
+
+/// Broadcasts reach this many of the next slot's proposers without a second hop. If a quarter of stake
+/// does not propose, a later one does in one of 250 slots.
+const DIRECT_PROPOSER_COUNT: usize = 4;
 
 /// A quorum is *bare* while over this fraction of stake is unreachable.
 const MAX_ABSENT_STAKE_DIVISOR: u64 = 6;
@@ -66,13 +71,16 @@ pub(crate) struct Routes {
     uplinks: Uplinks,
     /// Derived from the other fields on first use.
     term: Option<RelayTerm>,
+    /// The ranking of a slot's proposers, derived on first use.
+    ranking: Option<(Slot, Vec<NodeIndex>)>,
 }
 
 impl Routes {
     /// Assumes that all members are reachable.
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
-        let (peers, regions, uplinks) = Default::default();
-        let mut routes = Self { spec, node, peers, absent_stake: 0, regions, uplinks, term: None };
+        let (peers, regions, uplinks, term, ranking) = Default::default();
+        let mut routes =
+            Self { spec, node, peers, absent_stake: 0, regions, uplinks, term, ranking };
         routes.set_peers(0..routes.spec.membership.node_count());
         routes
     }
@@ -80,7 +88,7 @@ impl Routes {
     /// Assumes that the new members are reachable.
     pub fn set_spec(&mut self, spec: Arc<ChainSpec>) {
         let new_members = self.spec.membership.node_count()..spec.membership.node_count();
-        self.spec = spec;
+        (self.spec, self.ranking) = (spec, None);
         self.set_peers(self.peers.clone().iter().chain(new_members));
     }
 
@@ -221,16 +229,50 @@ impl Routes {
         best.get(index).map_or(self.node, |relay| **relay)
     }
 
+    /// The peers among the first reachable proposers of the slot after `slot`.
+    pub fn list_next_proposers(&mut self, slot: Slot) -> Bitfield {
+        self.ranking.take_if(|(ranked_slot, _)| *ranked_slot != slot + 1);
+        let (_, ranking) =
+            self.ranking.get_or_insert_with(|| (slot + 1, rank_proposers(&self.spec, slot + 1)));
+        let is_peer = |node: &NodeIndex| self.peers.contains(node.to_usize());
+        (ranking.iter().copied())
+            .filter(|node| (*node == self.node || is_peer(node)) && !self.uplinks.is_slow(*node))
+            .take(DIRECT_PROPOSER_COUNT)
+            .filter(is_peer)
+            .map(NodeIndex::to_usize)
+            .collect()
+    }
+
     /// Addresses `packet` to all reachable members: directly, or over two hops, of which only the
-    /// first leaves a region.
-    pub fn address_members(&self, rng: &mut impl Rng, packet: &Packet) -> Vec<Outgoing> {
+    /// first leaves a region. The next proposers get it directly: a voter can fetch a batch that its
+    /// parent drops, but a payment that the proposer lacks waits for another slot.
+    pub fn address_members(&mut self, rng: &mut impl Rng, packet: &Packet) -> Vec<Outgoing> {
         // Relay trees cannot name an observer.
         let is_direct =
             is_direct_network(&self.spec) || self.spec.set.get_member(self.node).is_none();
+        let proposers =
+            if is_direct { Bitfield::default() } else { self.list_next_proposers(packet.slot) };
         let regions = if is_direct { &Regions::default() } else { &self.regions };
         let fanout = self.peers.len().isqrt().max(1) as u32;
-        let groups = regions.split_relay_members(&self.peers, usize::MAX);
-        Vec::from_iter(groups.into_iter().map(|(_, members, _)| {
+        let groups = regions.split_relay_members(&self.peers.difference(&proposers), usize::MAX);
+        // A tree of one level marks the packet as a broadcast, which gives a relay its origins' shares.
+        let proposer_packet = (!proposers.is_empty()).then(|| {
+            let tree = RelayTree {
+                origin: self.node,
+                origin_fanout: proposers.len() as u32,
+                fanout,
+                rotation: 0,
+                spared: Bitfield::default(),
+                members: proposers,
+                signature: None,
+            };
+            let recipients = tree.get_children(self.node);
+            Outgoing {
+                recipients,
+                packet: Packet { relay: Some(Arc::new(tree)), ..packet.clone() },
+            }
+        });
+        let tree_packets = groups.into_iter().map(|(_, members, _)| {
             let tree = RelayTree {
                 origin: self.node,
                 origin_fanout: (members.len() as u32).div_ceil(if is_direct {
@@ -245,6 +287,7 @@ impl Routes {
                 signature: None,
             };
             Outgoing::to_tree(tree, packet.clone())
-        }))
+        });
+        proposer_packet.into_iter().chain(tree_packets).collect()
     }
 }

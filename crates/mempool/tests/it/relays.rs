@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use slotfin_consensus::rank_proposers;
 use slotfin_mempool::wire::{BatchPacket, BatchStream, ControlMessage, encode_batches};
 use slotfin_mempool::{ClientId, PoolInput};
 use slotfin_types::{NodeIndex, Packet, Slot, Topic};
@@ -195,5 +196,21 @@ fn a_quorum_with_little_spare_stake_waits_for_no_relay_tree() {
             let (answer, delay_ms) = test.send_request([create_payment(0, 1, 1, reference)]);
             assert!(answer.is_ok() && delay_ms < 150, "{answer:?} after {delay_ms} ms");
         }
+    }
+}
+
+/// Node 0 broadcasts a batch over trees whose inner nodes forward nothing, too late for a repair.
+#[test]
+fn the_next_proposers_depend_on_no_inner_node_of_a_tree() {
+    let mut network = TestNetwork::new(140, 262_144);
+    network.is_delivered = Box::new(|packet, node| {
+        packet.relay.as_ref().is_none_or(|tree| tree.get_parent(node) == Some(tree.origin))
+    });
+    network.advance_clock(SLOT_MS - 150);
+    let id = network.submit_payment(0, create_payment(0, 1, 5, 0));
+    network.advance_clock(SLOT_MS);
+    assert!(network.count_holders(&id) < 20);
+    for proposer in &rank_proposers(&network.chain.spec, Slot(1))[..4] {
+        assert_eq!(network.nodes[proposer.to_usize()].build_on_tip(1).0.ids.len(), 1);
     }
 }
