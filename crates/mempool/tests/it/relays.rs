@@ -214,3 +214,17 @@ fn the_next_proposers_depend_on_no_inner_node_of_a_tree() {
         assert_eq!(network.nodes[proposer.to_usize()].build_on_tip(1).0.ids.len(), 1);
     }
 }
+
+#[test]
+fn few_samples_need_a_repetition_while_a_quarter_of_the_nodes_miss_the_broadcasts() {
+    let mut test = TestIntake::new(140, []);
+    test.network.is_delivered = Box::new(|packet, node| {
+        let is_leaf = packet.relay.as_ref().is_some_and(|tree| tree.get_children(node).is_empty());
+        !(is_leaf && node.0 % 4 == 3)
+    });
+    let delays_ms = Vec::from_iter(
+        (0..40).map(|sender| test.send_request([create_payment(sender, 1, 5, 0)]).1),
+    );
+    let late_count = delays_ms[10..].iter().filter(|delay_ms| **delay_ms > 200).count();
+    assert!(late_count <= 5, "{delays_ms:?}");
+}
