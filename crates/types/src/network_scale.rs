@@ -17,16 +17,19 @@ pub struct NetworkScale {
 }
 
 impl NetworkScale {
-    /// The limit of [`Self::has_direct_fanout`].
-    pub const MAX_DIRECT_PEERS: usize = 20;
     /// The limit of [`Self::is_direct`].
     pub const MAX_DIRECT_MEMBERS: usize = 32;
-    /// The number of nodes that may pull one partial, beside subscribers.
+    /// The number of nodes that may pull one partial, beside subscribers. The others get it as
+    /// subscribers of those.
     pub const MAX_PULLS_PER_PARTIAL: usize = 32;
+    /// The limit of [`Self::is_sampled`].
+    pub const MAX_UNSAMPLED_MEMBERS: usize = 128;
+    const MAX_DIRECT_PEERS: usize = 20;
     const MAX_DIRECT_FALLBACK_PEERS: usize = 64;
     const DISTRIBUTOR_COUNT: usize = 64;
-    const MAX_UNSAMPLED_MEMBERS: usize = 128;
     const REDUNDANCY_HOST_COUNT: usize = 128;
+    /// An exchange among all hosts that takes longer is slower than a second hop.
+    const MAX_DIRECT_EXCHANGE_MS: u64 = 32;
 
     /// The scale of `membership`, or that of `forced_size` hosts if it has fewer.
     pub(crate) fn new(membership: &Membership, timing: Timing, forced_size: Option<usize>) -> Self {
@@ -35,7 +38,7 @@ impl NetworkScale {
             member_count: membership.member_count(),
             host_count,
             forced_size,
-            is_large: timing.is_network_large(host_count),
+            is_large: timing.exchange_ms(host_count) > Self::MAX_DIRECT_EXCHANGE_MS,
         }
     }
 

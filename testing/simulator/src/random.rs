@@ -16,7 +16,7 @@ use slotfin_testkit::{
         Selection, Target, TrafficSettings,
     },
 };
-use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, ProtocolVersion};
+use slotfin_types::{MAX_CLOCK_SKEW_MS, NetworkScale, NodeIndex, ProtocolVersion};
 
 use crate::{Overrides, random_changes::draw_changes, random_losses::add_losses};
 
@@ -113,9 +113,16 @@ pub(crate) struct FaultGenerator {
     pub rng: ChaCha8Rng,
     /// The stake of each node in each epoch.
     pub epoch_stakes: Vec<Vec<u64>>,
+    has_relays: bool,
 }
 
 impl FaultGenerator {
+    pub fn new(rng: ChaCha8Rng, scenario: &Scenario) -> Self {
+        let epoch_stakes = scenario.list_epoch_stakes();
+        let size = epoch_stakes[0].len().max(scenario.network.forced_size.unwrap_or(0));
+        Self { rng, epoch_stakes, has_relays: size > NetworkScale::MAX_DIRECT_MEMBERS }
+    }
+
     /// A maximal random set of nodes with less than a third of stake, or exactly a third if
     /// `may_equal_third`. This holds in every epoch. It may be empty.
     fn draw_minority(&mut self, may_equal_third: bool) -> Vec<NodeIndex> {
@@ -174,10 +181,7 @@ impl FaultGenerator {
     }
 
     fn draw_kind(&mut self) -> FaultKind {
-        // Smaller networks have no relays.
-        if self.list_nodes().len() > slotfin_types::NetworkScale::MAX_DIRECT_MEMBERS
-            && self.rng.random_bool(0.125)
-        {
+        if self.has_relays && self.rng.random_bool(0.125) {
             return FaultKind::Byzantine { behavior: Misbehavior::FaultyRelay };
         }
         let rng = &mut self.rng;
@@ -345,7 +349,7 @@ pub fn draw_scenario(
     let scenario =
         Scenario { seed, duration_s: DURATION_S, network, changes, ..Scenario::default() };
     scenario.validate()?;
-    let mut generator = FaultGenerator { rng, epoch_stakes: scenario.list_epoch_stakes() };
+    let mut generator = FaultGenerator::new(rng, &scenario);
     let mut faults = if generator.rng.random_bool(0.08) {
         generator.draw_sequential_disk_losses()
     } else {

@@ -178,7 +178,7 @@ fn convert_rollbacks(generator: &mut FaultGenerator, faults: &mut Vec<Fault>) {
 pub(crate) fn add_losses(scenario: &mut Scenario, overrides: &Overrides) {
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
     rng.set_stream(u64::MAX - 1);
-    let mut generator = FaultGenerator { rng, epoch_stakes: scenario.list_epoch_stakes() };
+    let mut generator = FaultGenerator::new(rng, scenario);
     if generator.rng.random_bool(7.0 / 8.0) {
         return convert_rollbacks(&mut generator, &mut scenario.faults);
     }
