@@ -73,6 +73,7 @@ pub struct Timeline {
     pub run_span: Range<UnixMs>,
     /// The faults.
     pub windows: Vec<FaultWindow>,
+    forced_size: Option<usize>,
     epochs: Vec<EpochSpan>,
     nodes: Vec<Presence>,
     network: Presence,
@@ -152,6 +153,17 @@ impl Timeline {
         Self::from_flagged_spans(clock, run_span, epochs, windows, &[])
     }
 
+    /// Sets the scenario's `network.forced_size`.
+    pub fn with_forced_size(self, forced_size: Option<usize>) -> Self {
+        Self { forced_size, ..self }
+    }
+
+    /// Whether an acknowledgement may rest on over a third of stake, instead of a quorum.
+    pub fn is_sampled(&self) -> bool {
+        self.nodes.len().max(self.forced_size.unwrap_or(0))
+            > slotfin_types::NetworkScale::MAX_UNSAMPLED_MEMBERS
+    }
+
     /// Counts the stake of a node with the `data_loss` flag as absent until it has recovered (L4). The
     /// node's own limits still apply. `statuses` must be in time order for each node.
     ///
@@ -177,8 +189,9 @@ impl Timeline {
                 append_span(spans, loss_ms.max(previous_ms).max(flagged_until_ms)..UnixMs::MAX);
             }
         }
-        let Self { clock, run_span, epochs, windows, .. } = self;
+        let Self { clock, run_span, epochs, windows, forced_size, .. } = self;
         Self::from_flagged_spans(clock, run_span, epochs, windows, &flagged_spans)
+            .with_forced_size(forced_size)
     }
 
     /// The start of the first disk loss of `node` that ends from `ready_ms` on and starts by `time_ms`.
@@ -242,7 +255,7 @@ impl Timeline {
                 }
             }
         }
-        Self { clock, run_span, windows, epochs, nodes, network, outages }
+        Self { clock, run_span, windows, forced_size: None, epochs, nodes, network, outages }
     }
 
     /// The seconds from time 0 to `time_ms`.

@@ -2,7 +2,7 @@
 //! that its property holds without the attack.
 
 use slotfin_aggregation::{AggregatorInput, JobClass, message::Message};
-use slotfin_types::{Packet, Slot, Topic, hash_parts};
+use slotfin_types::{ChainSpec, Membership, Packet, Slot, Topic, hash_parts};
 
 use crate::{
     byzantine::{
@@ -11,7 +11,7 @@ use crate::{
     },
     cluster::{Cluster, list_mergers, make_cluster},
     known_attacks::{get_root_prover, is_blamed},
-    partials::{make_vote, sign_votes},
+    partials::{make_spec, make_vote, sign_votes},
 };
 
 /// A cluster whose nodes handle only the packets that the test injects.
@@ -116,6 +116,24 @@ fn mergers_that_omit_the_root_prover_do_not_frame_it() {
     };
     assert!(!is_root_prover_blamed(1));
     assert!(!is_root_prover_blamed(2), "the honest root prover is blamed");
+}
+
+#[test]
+fn a_merger_that_ignores_pulls_is_blamed_however_many_nodes_were_removed() {
+    for node_count in [16, 24, 40] {
+        let validators = (0..4_096).map(|index| (index % 16, 1));
+        let mut spec = ChainSpec::clone(&make_spec(node_count, validators, Default::default()));
+        spec.set.nodes[16..].fill(None);
+        spec.set_membership(Membership::new(&spec.set));
+        let mut cluster = Cluster::new(spec.into(), &Default::default());
+        cluster.kill_nodes(&Vec::from_iter(16..node_count), 0);
+        cluster.run_until(1, 10);
+        let root_prover = get_root_prover(&cluster);
+        let merger = list_mergers(&cluster).into_iter().find(|node| *node != root_prover).unwrap();
+        cluster.nodes[merger].faults.is_withholding = true;
+        cluster.run_until(5, 0);
+        assert!(is_blamed(&cluster, merger), "{node_count} node indexes");
+    }
 }
 
 #[test]

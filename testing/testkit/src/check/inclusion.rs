@@ -13,8 +13,6 @@ use crate::{
 
 /// The limit from an acknowledgement to finality, in slots with a connected quorum.
 pub const MAX_INCLUSION_SLOTS: u64 = 5;
-/// Up to this many nodes, a quorum holds an acknowledged payment. Above, over a third of stake does.
-const MAX_UNSURVEYED_NODES: usize = 128;
 
 /// The result of [`check_inclusion`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,9 +64,9 @@ fn may_lack_replicas(
                 |node: &NodeIndex| has_lost_disk(*node) || !timeline.is_in_quorum(*node, time_ms);
             let nodes = timeline.iter_nodes().filter(is_unavailable);
             is_unavailable(&entry_node)
-                && match timeline.iter_nodes().count() <= MAX_UNSURVEYED_NODES {
-                    true => timeline.has_two_thirds(nodes),
-                    false => timeline.exceeds_one_third(nodes),
+                && match timeline.is_sampled() {
+                    true => timeline.exceeds_one_third(nodes),
+                    false => timeline.has_two_thirds(nodes),
                 }
         };
         let periods = times.iter().zip(times.iter().skip(1));

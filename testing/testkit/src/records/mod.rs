@@ -274,5 +274,6 @@ impl RunDescription {
             epochs.collect(),
             self.fault_windows.clone(),
         )
+        .with_forced_size(self.scenario.network.forced_size)
     }
 }
