@@ -18,6 +18,8 @@ mod finality;
 mod grants;
 mod limits;
 mod load;
+mod member_windows;
+mod rate_floor;
 mod scan;
 mod submissions;
 
@@ -32,6 +34,7 @@ pub(crate) use finality::FinalityMonitor;
 pub(crate) use grants::{Contention, GRANTED_BLOCKS, GrantRequest, GrantWindow};
 pub(crate) use limits::{admits_block, get_lifetime_slots};
 pub(crate) use load::{BACKLOG_BLOCKS, PoolLoad};
+pub(crate) use member_windows::MemberWindows;
 pub(crate) use scan::AdmissionScan;
 pub(crate) use submissions::is_near_expiry;
 

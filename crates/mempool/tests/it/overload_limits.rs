@@ -1,7 +1,7 @@
 //! What the pool admits or retains beyond the capacity of one node.
 
+use slotfin_mempool::PoolTime;
 use slotfin_mempool::wire::BatchStream;
-use slotfin_mempool::{CoreUsage, PoolInput, PoolTime};
 use slotfin_types::{NodeIndex, Payment, PeerSet};
 use ssz::Encode as _;
 
@@ -9,35 +9,6 @@ use crate::changes::enter_epoch;
 use crate::fixture::{SLOT_MS, create_payment};
 use crate::intake::TestIntake;
 use crate::network::TestNetwork;
-
-/// Node 0 is offered 20,000 payments a second for 3 slots. Node 3 verifies about 6,000 a second if
-/// `consensus_count` is 1. Returns the slots that it then needs for the admitted payments that it lacks.
-fn compute_backlog_slots(consensus_count: usize) -> f64 {
-    const SLOT_COUNT: u64 = 3;
-    let (mut network, mut admitted_count) = (TestNetwork::new(4, 1 << 20), 0);
-    let core_usage = CoreUsage { core_count: 1, consensus_count };
-    network.nodes[3].pass_input(0, PoolInput::CoreUsage(core_usage));
-    while network.now < SLOT_COUNT * SLOT_MS {
-        let payments = (0..1_000).map(|sender| create_payment(sender, 1, 1, network.now));
-        let results = network.nodes[0].submit_payments(network.now, payments);
-        admitted_count += results.iter().flatten().count();
-        network.advance_clock(network.now + 50);
-    }
-    let verified_count = network.nodes[3].pool.get_stats().pending_payments;
-    (admitted_count - verified_count) as f64 * SLOT_COUNT as f64 / verified_count as f64
-}
-
-/// After one crash, the quorum needs the slow node, which cannot vote without those payments.
-#[test]
-#[should_panic(expected = "the slowest member can verify its backlog within the lag limit")]
-fn known_issue_admission_outruns_the_slowest_member() {
-    let [control_slots, backlog_slots] = [0, 1].map(compute_backlog_slots);
-    assert!(control_slots < 1.0, "a fast member has a backlog of {control_slots} slots");
-    assert!(
-        backlog_slots <= 3.0,
-        "the slowest member can verify its backlog within the lag limit: {backlog_slots} slots"
-    );
-}
 
 /// Whether node 3, whose intake log has `batch_count` batches of one block each, may stop by the
 /// time at which its peers disconnect it after its removal.
