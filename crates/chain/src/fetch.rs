@@ -65,7 +65,7 @@ impl Fetch {
                     BodyStatus::InvalidSignature => {
                         ImportStep::Rejected(root, "a payment signature is invalid".into())
                     }
-                    // The job that checked the body has verified its signatures.
+                    // The job that checked the body has verified its signatures, or a quorum has.
                     BodyStatus::Valid(fetched) => {
                         match importer.execute_body(&fetched, StateRootCheck::Immediate) {
                             Ok(executed) => ImportStep::Executed(executed),
@@ -226,7 +226,8 @@ impl Fetches {
     }
 
     /// Justified fetches fill the window first, then those with the smallest next body, so that
-    /// large bodies which nobody serves displace nothing.
+    /// large bodies which nobody serves displace nothing. A node that is short of CPU verifies no
+    /// other body meanwhile.
     pub fn send_requests(
         &mut self,
         context: &mut Context,
@@ -239,14 +240,16 @@ impl Fetches {
             let payment_count = fetch.chain.headers.front().map(|(_, header)| header.payment_count);
             (Reverse(fetch.is_justified), payment_count)
         });
-        for Fetch { chain, holders, .. } in fetches {
+        let is_justified_only =
+            context.has_verification_backlog && fetches.first().is_some_and(|it| it.is_justified);
+        for Fetch { chain, holders, is_justified, .. } in fetches {
+            if is_justified_only && !*is_justified {
+                break;
+            }
             if tree.contains(&chain.next_root) {
-                bodies.start_downloads(
-                    &mut window,
-                    chain.headers.iter(),
-                    holders,
-                    BodyPurpose::Import,
-                );
+                let purpose =
+                    if *is_justified { BodyPurpose::Justified } else { BodyPurpose::Import };
+                bodies.start_downloads(&mut window, chain.headers.iter(), holders, purpose);
             } else {
                 let is_first_run = chain.headers.len() <= 1;
                 let max_count = if is_first_run { FIRST_HEADER_COUNT } else { MAX_HEADER_COUNT };

@@ -48,6 +48,8 @@ pub enum ChainInput {
     Packet(NodeIndex, Packet),
     /// The pool stored new batches, for which a proposal may be waiting.
     BatchesArrived,
+    /// Whether batches arrive faster than the pool verifies them.
+    VerificationBacklog(bool),
     /// An unverified handover proof that the transport received outside a session.
     Handover(Arc<Handover>),
     /// The block of a proof that a follower is still verifying, from that upstream.

@@ -62,6 +62,16 @@ impl PendingProposals {
         })
     }
 
+    /// Lets the download of the certified block `root` replace its missing batches, unless those are
+    /// arriving and this node verifies them in time. The body needs no signature checks.
+    pub fn handle_certified_block(&mut self, context: &Context, root: &Hash) {
+        let timeout_ms = context.get_timing().certified_body_fallback_ms();
+        for proposal in self.0.iter_mut().filter(|proposal| proposal.root == *root) {
+            proposal.has_requested_body |= context.has_verification_backlog
+                || context.has_elapsed(proposal.progress_time, timeout_ms);
+        }
+    }
+
     pub fn mark_all_due(&mut self) {
         self.0.iter_mut().for_each(|proposal| proposal.is_due = true);
     }

@@ -81,6 +81,9 @@ impl From<PoolOutput> for Effect {
             PoolOutput::Run(task) => Self::Run(Work::PoolTask(task)),
             PoolOutput::Write(write) => Self::Run(Work::SaveBatches(write)),
             PoolOutput::BatchesArrived => Self::Chain(ChainInput::BatchesArrived),
+            PoolOutput::VerificationBacklog(has_backlog) => {
+                Self::Chain(ChainInput::VerificationBacklog(has_backlog))
+            }
         }
     }
 }

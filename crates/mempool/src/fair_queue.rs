@@ -76,6 +76,11 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         Some(entry.item)
     }
 
+    /// Removes the oldest item if it arrived before `uptime_ms`.
+    pub fn shed_item_before(&mut self, uptime_ms: u64) -> Option<T> {
+        self.shed_item(uptime_ms, 1, usize::MAX)
+    }
+
     fn remove_entry(&mut self, number: u64) -> Option<Entry<K, T>> {
         let entry = self.entries.remove(&number)?;
         self.schedule.remove(&(entry.finish_time, number));

@@ -11,6 +11,8 @@ const BLOCK_DIVISOR: f64 = 50.0;
 const MAX_BURST_MS: f64 = 100.0;
 /// After this time without a check that exhausts the burst, the node no longer counts as saturated.
 const SATURATION_TIMEOUT_MS: u64 = 4_000;
+/// The cores that the chain needs to catch up.
+const CATCH_UP_CORE_COUNT: usize = 2;
 
 /// The cores of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +25,8 @@ pub struct CoreUsage {
 
 pub(crate) struct SignatureBudget {
     usage: CoreUsage,
+    /// Whether the chain downloads, executes or writes certified blocks.
+    is_catching_up: bool,
     default_block_size: usize,
     running_count: usize,
     /// The uptime at which the rate has paid for the checks that competed with consensus.
@@ -34,6 +38,7 @@ impl SignatureBudget {
     pub fn new(default_block_size: usize) -> Self {
         Self {
             usage: CoreUsage::default(),
+            is_catching_up: false,
             default_block_size,
             running_count: 0,
             end_ms: 0.0,
@@ -45,9 +50,15 @@ impl SignatureBudget {
         self.usage = usage;
     }
 
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.is_catching_up = is_catching_up;
+    }
+
     fn has_spare_core(&self) -> bool {
         let CoreUsage { core_count, consensus_count } = self.usage;
-        consensus_count == 0 || consensus_count + self.running_count < core_count
+        let busy_count =
+            consensus_count + if self.is_catching_up { CATCH_UP_CORE_COUNT } else { 0 };
+        busy_count == 0 || busy_count + self.running_count < core_count
     }
 
     /// The uptime from which a check may start. One of excess batches gets only what the others leave.
@@ -64,7 +75,8 @@ impl SignatureBudget {
     /// Counts the time of `signature_count` valid signatures toward the rate, unless a core is spare.
     pub fn charge_signatures(&mut self, uptime_ms: u64, signature_count: usize) {
         if !self.has_spare_core() {
-            let rate = (self.usage.core_count * self.default_block_size) as f64 / BLOCK_DIVISOR;
+            let rate =
+                (self.usage.core_count.max(1) * self.default_block_size) as f64 / BLOCK_DIVISOR;
             self.end_ms = self.end_ms.max(uptime_ms as f64) + 1e3 * signature_count as f64 / rate;
             if self.end_ms > uptime_ms as f64 + MAX_BURST_MS {
                 self.saturation_end_ms = uptime_ms + SATURATION_TIMEOUT_MS;

@@ -11,7 +11,7 @@ use slotfin_network::{Delivery, Network};
 use slotfin_replica::ReplicaInput;
 use slotfin_types::PeerSet;
 
-use crate::{Clock, exit_with_error};
+use crate::{Clock, cpu_budget::set_verification_backlog, exit_with_error};
 
 /// Hours of inputs, so the channel fills, and the node stops, only if the chain's thread hangs.
 const MAX_QUEUED_CHAIN_INPUTS: usize = 16_384;
@@ -97,6 +97,9 @@ impl Executor {
             Effect::Send(outgoing) => self.network.send(outgoing),
             Effect::Replica(input) => self.replica_inputs.0.send(input)?,
             Effect::Chain(input) => {
+                if let ChainInput::VerificationBacklog(has_backlog) = input {
+                    set_verification_backlog(has_backlog);
+                }
                 self.chain_inputs.0.try_send(input).context("cannot queue an input of the chain")?
             }
             Effect::Pool(input) => self.pool_inputs.0.send(input)?,

@@ -8,7 +8,7 @@ use slotfin_mempool::{CoreUsage, PoolInput};
 
 use crate::{
     DriverContext,
-    cpu_budget::run_with_cpu_budget,
+    cpu_budget::{IntakeWork, run_with_cpu_budget},
     spawn_core_thread,
     threads::{LowPriority, ThreadCounts, raise_thread_niceness},
 };
@@ -63,7 +63,12 @@ fn run_queue(
     while !queue.has_cpu_budget() {
         run_next_item()?;
     }
-    Err(run_with_cpu_budget(LowPriority::Payments, || {
+    let work = match queue {
+        WorkerQueue::Batches => IntakeWork::Batches,
+        WorkerQueue::ExcessBatches => IntakeWork::ExcessBatches,
+        _ => IntakeWork::Clients,
+    };
+    Err(run_with_cpu_budget(work, LowPriority::Payments, || {
         run_next_item().map_or_else(ControlFlow::Break, ControlFlow::Continue)
     })?)
 }

@@ -118,7 +118,7 @@ impl BodyDownload {
         checked: CheckedPart,
     ) {
         // The job may be that of an earlier download of the same block, with other checks.
-        if checked.purpose != self.purpose {
+        if !self.purpose.is_satisfied_by(checked.purpose) {
             return;
         }
         self.unmatched_parts.push((sender, checked));
@@ -164,7 +164,7 @@ impl BodyDownload {
         purpose: BodyPurpose,
         has_valid_signatures: bool,
     ) {
-        if purpose == self.purpose {
+        if self.purpose.is_satisfied_by(purpose) {
             self.status = match has_valid_signatures {
                 true => BodyStatus::Valid(fetched),
                 false => BodyStatus::InvalidSignature,

@@ -1,5 +1,6 @@
 //! Proposals, fetches and the cap on forks.
 
+use slotfin_mempool::{CoreUsage, PoolInput};
 use slotfin_types::{
     BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Height, NodeIndex, PaymentSignature,
     Slot,
@@ -45,6 +46,74 @@ fn falls_back_to_a_chunked_body_and_verifies_each_signature_once() {
         let counts = [&replicated_ids, &unreplicated_ids]
             .map(|ids| ids.iter().filter(|id| pool.contains_payment(id)).count());
         assert_eq!(counts, expected_counts, "node {index}");
+    }
+}
+
+#[test]
+fn only_a_certificate_replaces_the_signature_checks_of_a_fetched_body() {
+    // Whether the first request has a certificate, and a second one before the first answer.
+    for (certificates, expected_count) in
+        [([false, false], 5_000), ([true, false], 0), ([false, true], 0)]
+    {
+        let mut cluster = Cluster::new(2, 2);
+        cluster.drops_batches = true;
+        cluster.submit_payments(0, 5_000, VALID_SIGNATURE);
+        let root = build_first_block(&mut cluster).0.compute_root();
+        for is_justified in certificates {
+            cluster.send_fetch(1, root, 0, is_justified);
+        }
+        cluster.run_for(500);
+        assert!(cluster.nodes[1].has_imported(root));
+        assert_eq!(cluster.nodes[1].get_verified_count(), expected_count, "{certificates:?}");
+    }
+}
+
+/// The wait for the batches of a large block outlasted the slot, and so repeated in each one.
+#[test]
+fn a_node_that_lacks_one_batch_of_a_large_finalized_block_downloads_it_within_the_slot() {
+    let mut cluster = Cluster::with_block_size(2, 4, 262_144);
+    cluster.max_amount = 1;
+    let held_count = cluster.submit_payments(0, 220_000, VALID_SIGNATURE).len();
+    cluster.run_for(1_000);
+    cluster.drops_batches = true;
+    cluster.submit_payments(0, 10, VALID_SIGNATURE);
+    let (header, manifest) = build_first_block(&mut cluster);
+    let root = header.compute_root();
+    assert!(held_count > 200_000 && header.payment_count as usize > held_count, "{header:?}");
+    cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+    cluster.run_for(1_200);
+    cluster.send_finalize(1, Checkpoint { round: Slot(1).to_vote_round(), root });
+    cluster.run_for(1_400);
+    assert!(cluster.nodes[1].has_imported(root));
+}
+
+#[test]
+fn a_node_with_a_backlog_downloads_a_certified_block_instead_of_verifying_its_batches() {
+    for is_finalized in [false, true] {
+        let mut cluster = Cluster::with_block_size(2, 4, 262_144);
+        cluster.max_amount = 1;
+        let usage = CoreUsage { core_count: 1, consensus_count: 1 };
+        cluster.pass_pool_input(1, PoolInput::CoreUsage(usage));
+        cluster.run_for(SLOT_MS - 500);
+        cluster.submit_payments(0, 100_000, VALID_SIGNATURE);
+        let (header, manifest) = build_first_block(&mut cluster);
+        let root = header.compute_root();
+        assert_eq!(header.payment_count, 100_000);
+        cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+        cluster.run_for(500);
+        assert!(!cluster.nodes[1].has_imported(root));
+        match is_finalized {
+            true => cluster.send_finalize(1, Checkpoint { round: Slot(1).to_vote_round(), root }),
+            false => cluster.send_fetch(1, root, 0, true),
+        }
+        cluster.run_for(1_000);
+        assert!(cluster.nodes[1].has_imported(root), "is_finalized is {is_finalized}");
+        // The queued copies of its payments are dropped.
+        let usage = CoreUsage { consensus_count: 0, ..usage };
+        cluster.pass_pool_input(1, PoolInput::CoreUsage(usage));
+        cluster.run_for(1_000);
+        let verified_count = cluster.nodes[1].get_verified_count();
+        assert!(verified_count < 30_000, "{verified_count} signatures");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Signature checks yield to the prover and the verifiers.
 
 use slotfin_mempool::wire::BatchStream;
-use slotfin_mempool::{ClientId, CoreUsage, Overload, PoolInput};
+use slotfin_mempool::{BlockEvent, ClientId, CoreUsage, Overload, PoolInput};
 use slotfin_types::{NodeIndex, Slot};
 
 use crate::fixture::create_payment;
@@ -45,6 +45,24 @@ fn checks_are_limited_only_while_consensus_needs_their_core() {
         set_core_usage(&network, core_count, 0);
         assert_eq!(count_verified(&network), 20_000);
     }
+}
+
+#[test]
+fn checks_are_limited_while_the_chain_catches_up() {
+    let mut network = TestNetwork::new(2, 262_144);
+    network.isolated_nodes = [0].into();
+    set_core_usage(&network, 1, 0);
+    let set_catch_up_slot = |network: &TestNetwork, slot| {
+        let input = PoolInput::Block(BlockEvent::from_catch_up_slot(slot));
+        network.nodes[0].pass_input(network.now, input);
+    };
+    set_catch_up_slot(&network, Some(Slot(0)));
+    send_batches(&network, 40);
+    network.advance_clock(1_000);
+    let verified_count = count_verified(&network);
+    assert!((5_000..7_500).contains(&verified_count), "{verified_count} signatures");
+    set_catch_up_slot(&network, None);
+    assert_eq!(count_verified(&network), 20_000);
 }
 
 #[test]
