@@ -9,6 +9,9 @@ A program that follows the manual then signs a replacement, and both are paid.
 The commands use that code, and add only the check of `finalized`. A dispute is the existing error `Undecided` or `no_response`, so programs need no new case.
 It also makes the denying node the preferred one: a settlement then usually ends with the true status. Concurrent checks share their requests, like other lookups.
 
+Without a chain id, a node of another chain denies a result, since the liar may have chosen the chain. A first version applied that to settlements too, so a program with one wrong URL
+beside one right one never got `expired`. A signed payment shows its own chain, so the rule now applies only to calls that have just an id, and to lanes.
+
 | Option, judged by reasoning | Verdict |
 |---|---|
 | Also check `finalized` afterwards | Two more round trips for every payment, and 5 s beside a silent node. |

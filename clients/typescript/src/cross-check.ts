@@ -18,6 +18,7 @@ async function pollResult(
   pool: NodePool,
   node: Node,
   hasResult: ResultCheck,
+  isChainCertain: boolean,
   parent: AbortSignal,
 ): Promise<boolean | undefined> {
   const deadline = new Deadline(parent, MAX_NODE_DURATION_MS);
@@ -36,7 +37,7 @@ async function pollResult(
     parent.throwIfAborted();
     // Only the first node to answer has chosen the chain, so it could silence all others.
     const isOtherChain = convertError(node.url, error).code === "wrong_chain";
-    return isOtherChain && !pool.isChainIdGiven ? false : undefined;
+    return isOtherChain && !isChainCertain ? false : undefined;
   } finally {
     deadline.close();
   }
@@ -44,13 +45,14 @@ async function pollResult(
 
 /**
  * A node that denies a finalized result, if fewer than two confirm it. A node that fails or lags denies
- * nothing, so one healthy node suffices. One of another chain denies every result, unless the options
- * have a `chainId`.
+ * nothing, so one healthy node suffices. One of another chain denies every result, unless
+ * `isChainCertain`.
  */
 export async function findDenyingNode(
   pool: NodePool,
   hasResult: ResultCheck,
   signal?: AbortSignal,
+  isChainCertain = pool.isChainIdGiven,
 ): Promise<Node | undefined> {
   if (pool.nodes.length < MIN_CONFIRMATION_COUNT) return undefined;
   const queue = pool.nodes.values();
@@ -62,7 +64,7 @@ export async function findDenyingNode(
       new Promise<Node | undefined>((resolve, reject) => {
         const pollFromQueue = async () => {
           for (const node of queue) {
-            const answer = await pollResult(pool, node, hasResult, signal);
+            const answer = await pollResult(pool, node, hasResult, isChainCertain, signal);
             if (answer === false) denyingNode = node;
             if (answer && ++confirmationCount === MIN_CONFIRMATION_COUNT) return resolve(undefined);
           }

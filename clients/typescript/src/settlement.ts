@@ -43,16 +43,22 @@ export class Settler {
   }
 
   async getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#crossCheckFailure(await this.#readPaymentStatus(id, signal), signal);
+    return this.#crossCheckFailure(await this.#readPaymentStatus(id, signal), undefined, signal);
   }
 
   /** Throws if other nodes dispute `declined` or `expired`, after which a caller may sign a replacement. */
-  async #crossCheckFailure<Status extends PaymentStatus>(response: Status, signal?: AbortSignal) {
+  async #crossCheckFailure<Status extends PaymentStatus>(
+    response: Status,
+    signed?: Submission,
+    signal?: AbortSignal,
+  ) {
     const { id, status } = response;
     if (status !== "declined" && status !== "expired") return response;
     const hasStatus = async (node: Node, signal: AbortSignal) =>
       (await this.#fetchPaymentStatus(node, id, 0, signal)).status === status;
-    const node = await findDenyingNode(this.#pool, hasStatus, signal);
+    // A payment can move money only on its own chain.
+    const isChainCertain = this.#pool.isChainIdGiven || (!!signed && this.#isOfClientChain(signed));
+    const node = await findDenyingNode(this.#pool, hasStatus, signal, isChainCertain);
     if (!node) return response;
     // The node that has answered may have withheld the payment, so a repetition avoids it.
     this.#pool.preferredNode = node;
@@ -60,8 +66,12 @@ export class Settler {
     throw new NodeError(node.url, "no_response", detail);
   }
 
-  #crossCheckSubmission(response: PaymentStatus, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#crossCheckFailure(response, signal).catch((error) => {
+  #crossCheckSubmission(
+    response: PaymentStatus,
+    signed: Submission,
+    signal?: AbortSignal,
+  ): Promise<PaymentStatus> {
+    return this.#crossCheckFailure(response, signed, signal).catch((error) => {
       throw error instanceof NodeError ? new UndecidedError(response.id, error) : error;
     });
   }
@@ -76,7 +86,8 @@ export class Settler {
   }
 
   async sendSubmission(signed: Submission, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#crossCheckSubmission(await this.#submitToNodes(signed, undefined, signal), signal);
+    const response = await this.#submitToNodes(signed, undefined, signal);
+    return this.#crossCheckSubmission(response, signed, signal);
   }
 
   /** With `minSlot`, a node gets the payment only once it has finalized that slot. */
@@ -125,7 +136,7 @@ export class Settler {
         (recordAnswer) => this.#resubmitPayment(signed, recordAnswer, signal),
         signal,
       );
-      await this.#crossCheckSubmission(response, signal);
+      await this.#crossCheckSubmission(response, signed, signal);
       if (isTerminal(response)) return response;
     } catch (error) {
       // An earlier call may have submitted the payment.
@@ -151,16 +162,20 @@ export class Settler {
     return response;
   }
 
-  /** Throws unless `signed` is a payment of this client's chain, whose nodes know no other. */
-  #checkPaymentChain(signed: Submission): void {
+  #isOfClientChain(signed: Submission): boolean {
     const chainId = this.#pool.lastStatus?.status.chain_id;
     try {
-      if (!chainId || computeSubmissionId(chainId, signed) === normalizeKey("id", signed.id))
-        return;
+      return !chainId || computeSubmissionId(chainId, signed) === normalizeKey("id", signed.id);
     } catch {
       // A malformed payment has no id on any chain, and the node's refusal names its defect.
-      return;
+      return true;
     }
+  }
+
+  /** Throws unless `signed` is a payment of this client's chain, whose nodes know no other. */
+  #checkPaymentChain(signed: Submission): void {
+    if (this.#isOfClientChain(signed)) return;
+    const chainId = this.#pool.lastStatus?.status.chain_id;
     const detail = `chain_id is ${chainId}, on which the payment has another id`;
     throw new UndecidedError(
       signed.id,
@@ -209,7 +224,7 @@ export class Settler {
         this.#sendHedgedPolls(normalizedId, longPoll, signal),
       ]),
     );
-    return this.#crossCheckFailure(response, signal);
+    return this.#crossCheckFailure(response, signed, signal);
   }
 
   async #sendHedgedPolls(

@@ -83,3 +83,15 @@ test("a lane is not rejected if another node shows more operations", async (cont
   });
   await Promise.all(cases);
 });
+
+test("a node of another chain denies a failure unless the payment shows the chain", async (context) => {
+  const otherFields = { chain_id: CHAIN_ID };
+  const client = new Client([
+    await startNode(context, mockStatus("declined"), CHAIN_ID, FINALIZED_SLOT),
+    await startNode(context, mockStatus("unknown"), CHAIN_ID, otherFields),
+  ]);
+  await client.getNodeStatus();
+  otherFields.chain_id = "22".repeat(32);
+  assert.equal((await client.settlePayment(signed)).status, "declined");
+  await assert.rejects(client.getPaymentStatus(signed.id), /denies it/);
+});

@@ -9,7 +9,9 @@ use slotfin_types::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, ClientError, LanePosition, SubmitError, client::ClockSample};
+use crate::{
+    Client, ClientError, LanePosition, SubmitError, client::ClockSample, submission::Submission,
+};
 
 /// The node that has answered, and another one.
 const MIN_CONFIRMATION_COUNT: usize = 2;
@@ -35,11 +37,19 @@ impl Client {
         &self,
         response: PaymentResponse,
     ) -> Result<PaymentResponse, ClientError> {
+        self.cross_check_response(response, None).await
+    }
+
+    async fn cross_check_response(
+        &self,
+        response: PaymentResponse,
+        signed: Option<Submission<'_>>,
+    ) -> Result<PaymentResponse, ClientError> {
         let PaymentResponse { id, status, .. } = response;
         let has_status =
             |node: Self| async move { Ok(node.read_payment_status(id).await?.status == status) };
         if status.is_terminal()
-            && let Verdict::Denied(index) = self.collect_verdict(has_status).await
+            && let Verdict::Denied(index) = self.collect_verdict(has_status, signed).await
         {
             // The node that has answered may have withheld the payment, so a repetition avoids it.
             self.set_preferred_index(index);
@@ -53,10 +63,11 @@ impl Client {
     pub(crate) async fn cross_check_failure(
         &self,
         response: PaymentResponse,
+        signed: Option<Submission<'_>>,
     ) -> Result<PaymentResponse, ClientError> {
         match response.status {
             PaymentStatus::Declined | PaymentStatus::Expired => {
-                Box::pin(self.cross_check_status(response)).await
+                Box::pin(self.cross_check_response(response, signed)).await
             }
             _ => Ok(response),
         }
@@ -66,8 +77,9 @@ impl Client {
     pub(crate) async fn cross_check_submission(
         &self,
         response: PaymentResponse,
+        signed: Submission<'_>,
     ) -> Result<PaymentResponse, SubmitError> {
-        (self.cross_check_failure(response).await)
+        (self.cross_check_failure(response, Some(signed)).await)
             .map_err(|error| SubmitError::Undecided(response.id, error))
     }
 
@@ -86,7 +98,7 @@ impl Client {
         &self,
         has_result: impl Fn(Self) -> F,
     ) -> bool {
-        matches!(self.collect_verdict(has_result).await, Verdict::Denied(_))
+        matches!(self.collect_verdict(has_result, None).await, Verdict::Denied(_))
     }
 
     /// Whether two nodes confirm a finalized result; see [`Client::is_result_disputed`].
@@ -94,22 +106,33 @@ impl Client {
         &self,
         has_result: impl Fn(Self) -> F,
     ) -> bool {
-        self.collect_verdict(has_result).await == Verdict::Confirmed
+        self.collect_verdict(has_result, None).await == Verdict::Confirmed
     }
 
+    /// `signed` is the payment whose failure is the result. It can move money only on its own chain.
     async fn collect_verdict<F: Future<Output = Result<bool, ClientError>>>(
         &self,
         has_result: impl Fn(Self) -> F,
+        signed: Option<Submission<'_>>,
     ) -> Verdict {
         if self.nodes.len() < MIN_CONFIRMATION_COUNT {
             return Verdict::Unconfirmed;
         }
         let nodes = self.node_clients.get_or_init(|| self.disable_retries().split_by_node());
         let has_result = &has_result;
+        let is_chain_certain = self.options.chain_id.is_some()
+            || signed.is_some_and(|signed| self.check_chain(signed).is_ok());
         let mut answers = stream::iter(0..nodes.len())
             .map(|position| async move {
                 let index = self.failover_order[position];
-                (index, timeout(MAX_NODE_DURATION, nodes[index].poll_result(has_result)).await)
+                (
+                    index,
+                    timeout(
+                        MAX_NODE_DURATION,
+                        nodes[index].poll_result(has_result, is_chain_certain),
+                    )
+                    .await,
+                )
             })
             .buffer_unordered(MAX_CONCURRENT_NODES);
         let (mut confirmation_count, mut denying_index) = (0, None);
@@ -130,12 +153,13 @@ impl Client {
     async fn poll_result<F: Future<Output = Result<bool, ClientError>>>(
         &self,
         has_result: &impl Fn(Self) -> F,
+        is_chain_certain: bool,
     ) -> Option<bool> {
         let mut first_slot = None;
         loop {
             let status = match self.get_node_status().await {
                 // Only the first node to answer has chosen the chain, so it could silence all others.
-                Err(ClientError::WrongChain { .. }) if self.options.chain_id.is_none() => {
+                Err(ClientError::WrongChain { .. }) if !is_chain_certain => {
                     return Some(false);
                 }
                 result => result.ok()?,

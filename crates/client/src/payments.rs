@@ -71,7 +71,7 @@ impl Client {
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
         let response = self.submit_to_nodes(Submission::Payment(signed), None, &|| {}).await?;
-        self.cross_check_submission(response).await
+        self.cross_check_submission(response, Submission::Payment(signed)).await
     }
 
     /// With `min_slot`, a node gets the payment only once it has finalized that slot.
@@ -130,7 +130,7 @@ impl Client {
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
         let response = self.resubmit_to_nodes(Submission::Payment(signed), &|| {}).await?;
-        self.cross_check_submission(response).await
+        self.cross_check_submission(response, Submission::Payment(signed)).await
     }
 
     async fn resubmit_to_nodes(
@@ -180,7 +180,7 @@ impl Client {
         let submission = Box::pin(self.resubmit_to_nodes(signed, &report_refusal));
         let result =
             match self.submission_window.run_submission(hedge_delay, &refusal, submission).await {
-                Ok(response) => self.cross_check_submission(response).await,
+                Ok(response) => self.cross_check_submission(response, signed).await,
                 error => error,
             };
         match result {
@@ -255,7 +255,7 @@ impl Client {
                 response
             }
         };
-        self.cross_check_failure(response).await
+        self.cross_check_failure(response, signed).await
     }
 
     async fn poll_nodes_in_turn(

@@ -113,7 +113,8 @@ impl Client {
         transaction: &TransactionWithId,
     ) -> Result<PaymentResponse, SubmitError> {
         let submission = Submission::Transaction(transaction);
-        self.cross_check_submission(self.submit_to_nodes(submission, None, &|| {}).await?).await
+        let response = self.submit_to_nodes(submission, None, &|| {}).await?;
+        self.cross_check_submission(response, submission).await
     }
 
     /// [`Client::settle_payment`] for a transaction.

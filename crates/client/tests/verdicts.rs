@@ -146,6 +146,22 @@ async fn a_node_of_another_chain_that_takes_over_a_url_decides_nothing() {
     }
 }
 
+/// The first node to answer chooses the chain, which only a signed payment can show to be the right one.
+#[tokio::test]
+async fn a_node_of_another_chain_denies_a_failure_unless_the_payment_shows_the_chain() {
+    let router = mock_refusal(ErrorCode::Expired, PaymentStatus::Declined);
+    let (node, other_node) = (start_node(router).await, start_node(Router::new()).await);
+    node.status.lock().unwrap()["slot_duration_ms"] = json!(240_000);
+    let client = create_client(&[&node.url, &other_node.url]);
+    client.get_node_status().await.unwrap();
+    other_node.status.lock().unwrap()["chain_id"] = json!(OTHER_CHAIN_ID);
+    let signed = create_payment(CHAIN_ID, 1);
+    assert_eq!(client.settle_payment(&signed).await.unwrap().status, PaymentStatus::Declined);
+    assert_undecided(client.wait_for_submitted(&create_payment(OTHER_CHAIN_ID, 1)).await);
+    let error = client.wait_for_payment(signed.id).await.unwrap_err();
+    assert!(error.to_string().contains("denies it"), "{error}");
+}
+
 fn mock_statement(height: u64, is_open_ended: bool) -> Router {
     let page = json!({ "payments": [], "next_cursor": null, "height": height, "is_open_ended": is_open_ended });
     Router::new().route("/v1/accounts/{key}/payments", get(Json(page)))
