@@ -36,6 +36,10 @@ const STANDBY_FACTOR: usize = 3;
 /// does not propose, a later one does in one of 250 slots.
 const DIRECT_PROPOSER_COUNT: usize = 4;
 
+/// After losses, a broadcast has no second hop up to this many peers. A relay then sends at most 5,120
+/// packets a second.
+const MAX_DIRECT_COPIES: usize = 256;
+
 /// A quorum is *bare* while over this fraction of stake is unreachable.
 const MAX_ABSENT_STAKE_DIVISOR: u64 = 6;
 
@@ -73,14 +77,25 @@ pub(crate) struct Routes {
     term: Option<RelayTerm>,
     /// The ranking of a slot's proposers, derived on first use.
     ranking: Option<(Slot, Vec<NodeIndex>)>,
+    /// Broadcasts avoid the second hop before this slot.
+    direct_end_slot: Slot,
 }
 
 impl Routes {
     /// Assumes that all members are reachable.
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
-        let (peers, regions, uplinks, term, ranking) = Default::default();
-        let mut routes =
-            Self { spec, node, peers, absent_stake: 0, regions, uplinks, term, ranking };
+        let (peers, regions, uplinks, term, ranking, direct_end_slot) = Default::default();
+        let mut routes = Self {
+            spec,
+            node,
+            peers,
+            absent_stake: 0,
+            regions,
+            uplinks,
+            term,
+            ranking,
+            direct_end_slot,
+        };
         routes.set_peers(0..routes.spec.membership.node_count());
         routes
     }
@@ -230,7 +245,7 @@ impl Routes {
     }
 
     /// The peers among the first reachable proposers of the slot after `slot`.
-    pub fn list_next_proposers(&mut self, slot: Slot) -> Bitfield {
+    fn list_next_proposers(&mut self, slot: Slot) -> Bitfield {
         self.ranking.take_if(|(ranked_slot, _)| *ranked_slot != slot + 1);
         let (_, ranking) =
             self.ranking.get_or_insert_with(|| (slot + 1, rank_proposers(&self.spec, slot + 1)));
@@ -243,27 +258,48 @@ impl Routes {
             .collect()
     }
 
+    /// Records that the trees of other nodes lose batches in `slot`, so this node's probably do too.
+    /// Trees are tried again at the start of a slot, which leaves time for a repair before the next block.
+    pub fn record_loss(&mut self, slot: Slot) {
+        self.direct_end_slot = slot + RELAY_TERM_SLOTS;
+    }
+
+    /// The peers that get `packet` without a second hop. A payment that the next proposer lacks waits for
+    /// another slot. One that voters lack delays the block, so after losses all peers are direct, unless
+    /// the copies would occupy the uplink for over a batch period.
+    fn list_direct_peers(&mut self, packet: &Packet) -> Bitfield {
+        let upload_ms =
+            self.uplinks.predict_upload_ms(self.node, self.peers.len() * packet.body.len());
+        let has_capacity = self.spec.scale.get_size() <= MAX_DIRECT_COPIES
+            && !self.uplinks.is_limited(self.node)
+            && upload_ms <= self.spec.clock.timing.batch_period_ms() as f64;
+        match packet.slot < self.direct_end_slot && has_capacity {
+            true => self.peers.clone(),
+            false => self.list_next_proposers(packet.slot),
+        }
+    }
+
     /// Addresses `packet` to all reachable members: directly, or over two hops, of which only the
-    /// first leaves a region. The next proposers get it directly: a voter can fetch a batch that its
-    /// parent drops, but a payment that the proposer lacks waits for another slot.
+    /// first leaves a region.
     pub fn address_members(&mut self, rng: &mut impl Rng, packet: &Packet) -> Vec<Outgoing> {
         // Relay trees cannot name an observer.
         let is_direct =
             is_direct_network(&self.spec) || self.spec.set.get_member(self.node).is_none();
-        let proposers =
-            if is_direct { Bitfield::default() } else { self.list_next_proposers(packet.slot) };
+        let direct_peers =
+            if is_direct { Bitfield::default() } else { self.list_direct_peers(packet) };
         let regions = if is_direct { &Regions::default() } else { &self.regions };
         let fanout = self.peers.len().isqrt().max(1) as u32;
-        let groups = regions.split_relay_members(&self.peers.difference(&proposers), usize::MAX);
+        let groups = regions.split_relay_members(&self.peers.difference(&direct_peers), usize::MAX);
+        let direct_peers = Vec::from_iter(direct_peers.iter());
         // A tree of one level marks the packet as a broadcast, which gives a relay its origins' shares.
-        let proposer_packet = (!proposers.is_empty()).then(|| {
+        let direct_packets = direct_peers.chunks(RelayTree::MAX_FANOUT as usize).map(|members| {
             let tree = RelayTree {
                 origin: self.node,
-                origin_fanout: proposers.len() as u32,
+                origin_fanout: members.len() as u32,
                 fanout,
                 rotation: 0,
                 spared: Bitfield::default(),
-                members: proposers,
+                members: members.iter().copied().collect(),
                 signature: None,
             };
             let recipients = tree.get_children(self.node);
@@ -288,6 +324,6 @@ impl Routes {
             };
             Outgoing::to_tree(tree, packet.clone())
         });
-        proposer_packet.into_iter().chain(tree_packets).collect()
+        direct_packets.chain(tree_packets).collect()
     }
 }

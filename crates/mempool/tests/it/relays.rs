@@ -7,7 +7,7 @@ use std::rc::Rc;
 use slotfin_consensus::rank_proposers;
 use slotfin_mempool::wire::{BatchPacket, BatchStream, ControlMessage, encode_batches};
 use slotfin_mempool::{ClientId, PoolInput};
-use slotfin_types::{NodeIndex, Packet, Slot, Topic};
+use slotfin_types::{NodeIndex, Packet, RelayTree, Slot, Topic};
 
 use crate::fixture::{BAD_SIGNATURE, SLOT_MS, create_payment};
 use crate::intake::TestIntake;
@@ -227,4 +227,35 @@ fn few_samples_need_a_repetition_while_a_quarter_of_the_nodes_miss_the_broadcast
     );
     let late_count = delays_ms[10..].iter().filter(|delay_ms| **delay_ms > 200).count();
     assert!(late_count <= 5, "{delays_ms:?}");
+}
+
+#[test]
+fn relays_avoid_the_second_hop_for_some_slots_after_repairs() {
+    let mut network = TestNetwork::new(140, 262_144);
+    let (is_lossy, forwarded_count) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+    let (has_loss, counter) = (is_lossy.clone(), forwarded_count.clone());
+    network.is_delivered = Box::new(move |packet, node| {
+        let Some(tree) = &packet.relay else { return true };
+        assert!(tree.origin_fanout <= RelayTree::MAX_FANOUT);
+        let is_forwarded = tree.get_parent(node) != Some(tree.origin);
+        counter.set(counter.get() + usize::from(is_forwarded));
+        !(is_forwarded && has_loss.get())
+    });
+    // The inner nodes forward nothing in the second round.
+    for (round, (slot, is_tree_expected)) in
+        (0..).zip([(0, true), (1, true), (2, false), (10, true)])
+    {
+        is_lossy.set(round == 1);
+        forwarded_count.set(0);
+        let payment = |origin| create_payment(origin as u64, 1, 5, round);
+        let ids =
+            Vec::from_iter((0..40).map(|origin| network.submit_payment(origin, payment(origin))));
+        network.advance_clock(network.now + 100);
+        assert_eq!(forwarded_count.get() > 0, is_tree_expected, "slot {slot}");
+        assert!(is_lossy.get() || ids.iter().all(|id| network.count_holders(id) == 140));
+        network.run_slot(0);
+        if round == 2 {
+            (3..10).for_each(|_| _ = network.run_slot(0));
+        }
+    }
 }
