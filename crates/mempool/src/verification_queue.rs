@@ -47,6 +47,11 @@ impl VerificationQueue {
         self.parts.total_cost() == 0
     }
 
+    /// The cost of the queued parts if all signatures are valid.
+    pub fn get_queued_cost(&self) -> usize {
+        self.queued_cost
+    }
+
     pub fn get_oldest_arrival_ms(&self) -> Option<u64> {
         self.parts.get_oldest_arrival_ms()
     }
