@@ -38,3 +38,22 @@ On `scenarios/capacity.toml`, on a quiet 32-core AMD EPYC without IFMA, three al
 ## Rejected
 
 - **Fat LTO.** It saves about 0.2 µs in the pool and in HTTP, and nothing in the curve arithmetic. The build takes 379 s instead of 93 on 32 cores, most of it on one.
+
+## The national traffic
+
+µs for each finalized payment on a node, by thread, at dd5efdf8 and with IFMA. Proofs are excluded.
+
+| | 4 nodes on one machine, 80,000 a second | 16 machines, 100,000 | 16 machines, overload |
+|---|--:|--:|--:|
+| Peers' batches | 7.4 | 11.0 | 8.4 |
+| Clients' payments | 5.2 | 1.6 | 2.0 |
+| HTTP | 2.5 | 2.2 | 2.2 |
+| Pool | 2.2 | 2.5 | 1.9 |
+| Network | 2.0 | 3.1 | 1.4 |
+| Execution | 0.9 | 2.5 | 2.5 |
+| Intake log and block store | 1.4 | 1.3 | 0.9 |
+| **Sum** | **21.6** | **24.2** | **19.3** |
+
+The first column has 2 million wallets, the others 100 million and tunnels on the nodes' cores. In the first, the curve library takes about 40% of the time.
+
+**What stands in the way of 10 µs.** The library's best time for a signature is 4.4 µs, and ids and look-ups add about 1.3. In the overload, page faults take 5% of a node's time, probably because jemalloc returns allocations over 8 MiB at once. `oversize_threshold:0` would keep them at a price in resident memory, and was not tried on a node.
