@@ -31,13 +31,30 @@ Any stall after a large proposal cut the next block to an eighth, and a block th
 
 **Test.** `crates/mempool/tests/it/stalls.rs`, `a_limit_above_the_default_needs_a_measured_execution`, `the_cost_of_a_block_does_not_depend_on_payment_scale`, `the_largest_block_limit_leaves_no_payment_overdue`.
 
+## One block takes the backlog
+
+On 16 real machines in overload, blocks varied between 350,000 and 1,014,000 payments, and up to 99% of a slot's acknowledged payments missed the next block. Admission let one and a half limits wait, and a proposer took one. Now a proposer takes up to one and a half times its executable count (*larger blocks*), and admission lets at most one maximal block wait (*smaller backlog*).
+
+| Simulated, 8 cores, 300,000 tx/s on 16 nodes | p99 after the acknowledgement, s | Mean thousand tx/s |
+|---|--:|--:|
+| Neither, two seeds | 7.6, 8.4 | 186, 170 |
+| Larger blocks | 7.2 | 193 |
+| Smaller backlog | 6.4 | 181 |
+| Both, two seeds | 6.0, 6.0 | 188, 188 |
+
+With 4 cores and `capacity-150000.toml`, the p99 fell from 9.3 and 10.0 s to 8.7 and 8.9 s, at 134,000 and 136,000 tx/s instead of 139,000 and 132,000. With one core and the default limit it rose from 8.8 to 9.9 s (one seed).
+
+The smaller backlog does not apply at the default size, where an overload still has a p99 of about 8.2 s. A flood fills 15/16 of a block, and the other senders need room above that. Within one block, that room would be taken from busy honest senders at 50,000 tx/s.
+
+**Test.** `the_largest_block_limit_leaves_no_payment_overdue`: 7.8 s before, 5.8 s now.
+
 ## The rule in full
 
 `max_block_payments` is a validity rule. Each node also adapts its own limit. It falls by a quarter to a
 half after a block that the node needed over 1,600 ms to execute and save, or a large one that lost its
 slot or was finalized late. Otherwise it grows, and faster while more than a block of payments waits.
 It is at most what the node executes in 300 ms, by the fastest of its last three blocks of 32,768 payments or more, and 262,144 before the first.
-A block that was late for a lost quorum does not count. A falling limit reduces admission at once, but blocks only as far as
+A proposer exceeds that execution by half to take the backlog. A block that was late for a lost quorum does not count. A falling limit reduces admission at once, but blocks only as far as
 every granted payment still fits the four blocks after its grant.
 A large block has at least 65,536 payments. A block that is built late in its slot is smaller, if it is large for the time that is left.
 If disks or links become too slow for those blocks, finality goes first, and acknowledged payments can take over 5 slots.

@@ -7,10 +7,12 @@ use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::Scenario;
 
 /// The run must keep every promise, and still acknowledge `min_acknowledged_count` simulated payments.
-fn check_overload(text: &str, options: &Options, min_acknowledged_count: u64) {
+/// Returns the 99th percentile of the time from an acknowledgement to finality.
+fn check_overload(text: &str, options: &Options, min_acknowledged_count: u64) -> u64 {
     let report = simulate_scenario(&Scenario::from_toml(text).unwrap(), options).unwrap().summary;
     assert!(report.passed && report.payments.overdue == 0, "{report}");
     assert!(report.payments.acknowledged >= min_acknowledged_count, "{report}");
+    report.latencies.admitted_latency_ms.p99.unwrap()
 }
 
 #[test]
@@ -29,7 +31,8 @@ fn the_largest_block_limit_leaves_no_payment_overdue() {
         payment_scale: NonZeroU32::new(500),
         ..Options::default()
     };
-    check_overload(text, &options, 8_000);
+    let latency_ms = check_overload(text, &options, 8_000);
+    assert!(latency_ms <= 7_000, "acknowledged payments miss the next block: {latency_ms} ms");
 }
 
 #[test]

@@ -100,7 +100,8 @@ impl MemberWindow {
         }
         let factor = if uptime_ms < self.late_end_ms { 1 } else { ONSET_FACTOR };
         if max_delay_ms > factor * target_ms && !is_faulty {
-            self.late_end_ms = uptime_ms + slot_ms;
+            // A slow disk confirms in groups, as far apart as its delay.
+            self.late_end_ms = uptime_ms + slot_ms + max_delay_ms;
         }
     }
 }
