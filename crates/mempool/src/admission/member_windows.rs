@@ -44,7 +44,7 @@ struct MemberWindow {
     target_ms: u64,
     /// The window applies until this uptime. Silence shows no backlog, so only a confirmation extends it.
     late_end_ms: u64,
-    /// The uptime of the last confirmation that showed the member to keep up.
+    /// The last uptime at which the member kept up.
     progress_ms: u64,
     /// The uptime since which the member is unreachable.
     absence_ms: Option<u64>,
@@ -99,7 +99,9 @@ impl MemberWindow {
             self.progress_ms = uptime_ms;
         }
         let factor = if uptime_ms < self.late_end_ms { 1 } else { ONSET_FACTOR };
-        if max_delay_ms > factor * target_ms && !is_faulty {
+        if is_faulty {
+            self.late_end_ms = 0;
+        } else if max_delay_ms > factor * target_ms {
             // A slow disk confirms in groups, as far apart as its delay.
             self.late_end_ms = uptime_ms + slot_ms + max_delay_ms;
         }
@@ -134,7 +136,7 @@ impl MemberWindows {
                 member.absence_ms.get_or_insert(uptime_ms);
             } else if member.is_absent(uptime_ms) {
                 let start_ms = uptime_ms + RECOVERY_SLOTS * spec.clock.timing.slot_ms();
-                *member = MemberWindow { start_ms, progress_ms: start_ms, ..Default::default() };
+                *member = MemberWindow { start_ms, ..Default::default() };
             } else {
                 member.absence_ms = None;
             }
@@ -177,6 +179,9 @@ impl MemberWindows {
         for (node, member) in (0..).map(NodeIndex).zip(&mut self.members) {
             member.expire_batches(uptime_ms, timeout_ms);
             if node != self.node && uptime_ms >= member.start_ms {
+                if member.outstanding.is_empty() {
+                    member.progress_ms = uptime_ms;
+                }
                 member.outstanding.push_back(SentBatch {
                     position,
                     send_ms: uptime_ms,

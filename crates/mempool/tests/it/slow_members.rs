@@ -149,3 +149,12 @@ fn a_silent_or_returning_member_limits_nothing() {
     }
     assert_eq!(rates, [OVERLOAD_RATE; 10]);
 }
+
+#[test]
+fn an_origin_that_was_idle_follows_a_member_that_is_late_already() {
+    let mut network = create_network(4);
+    limit_cores(&network, 3, 3);
+    (0..6).for_each(|_| _ = run_loaded_slot(&mut network, [OVERLOAD_RATE]));
+    let rates = [(); 4].map(|()| run_loaded_slot(&mut network, [0, OVERLOAD_RATE])[1]);
+    assert!(rates[3] < 4 * CORE_RATE, "{rates:?}");
+}
