@@ -28,7 +28,7 @@ payments, unless they [list an honest node too](defaults-of-trust.md). A single 
 **Test.** `a_receipt_with_a_forged_signature_causes_no_second_payment`.
 
 **Review** by a tester (a model). A single command never paid twice. The limit was understated: an honest second URL did not prevent the three payments, which
-[is fixed](bug-one-node-decides-beside-honest-one.md). With the lying node alone they remain:
-`known_issue_the_only_node_makes_one_of_two_equal_commands_pay_twice`. Without a proof, a command cannot tell a finalized signature from a withheld one, so it either pays again or
+[is fixed](bug-one-node-decides-beside-honest-one.md). With the lying node alone they remained,
+until [genesis came from the node](bug-only-node-causes-third-payment.md). Without a proof, a command cannot tell a finalized signature from a withheld one, so it either pays again or
 leaves honest collisions undecided. A fixed sequence of ids does not help: the node repeats the exchange at each id, which looks like a third command. Genesis would decide it, so this limit
 is a choice and not an impossibility.
