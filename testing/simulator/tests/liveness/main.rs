@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod catch_up;
+mod censors;
 mod clocks;
 mod floods;
 mod harness;
