@@ -6,6 +6,6 @@
 
 **Fix.** [One rule](false-omissions.md#the-present-rule) for all networks, which counts by origin and by age.
 
-**Cost.** A faulty proposer can delay an eighth of the newly expected payments by one slot, also in a small network.
+**Cost.** A faulty proposer can delay about a sixth of the newly expected payments, or the latest third, by one slot, also in a small network.
 
 **Test.** `dust_excuses_no_omission`, `a_block_may_omit_few_payments_and_none_for_a_second_slot` and `the_omission_of_a_batch_that_a_quorum_holds_is_detected_also_beside_a_bare_quorum` in `slotfin-mempool`. `a_block_may_omit_a_batch_that_most_reporters_but_no_quorum_hold` had a block with two of four payments, from two of three origins, which no sample can tell from the censor of the third test. Its block now holds a payment of each origin, and omits a batch of 100.

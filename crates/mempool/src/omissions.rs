@@ -14,6 +14,9 @@ use crate::memory::Owner;
 /// A block may omit this fraction of the batches that are expected for the first time, because a
 /// proposer can lack some. It is a mean over the origins by stake, so a flood does not raise it.
 const TOLERATED_FRACTION: f64 = 1.0 / 8.0;
+/// A batch counts in proportion to its age, up to this fraction of a slot. A proposer on a lossy link, or
+/// just after a pause, lacks the latest batches of all origins.
+const FULL_WEIGHT_AGE: f64 = 0.5;
 /// Half of a full block is shared by stake, and the rest goes to the oldest batches. A voter relies on
 /// this fraction of the block for each, because due batches precede both.
 const GUARANTEED_BLOCK_DIVISOR: usize = 4;
@@ -22,14 +25,19 @@ const GUARANTEED_BLOCK_DIVISOR: usize = 4;
 pub(crate) struct HeldBatch<'a> {
     pub payments: &'a [PreparedPayment],
     pub owner: Owner,
-    /// The number of slots, up to the block's, whose proposers were expected to include the batch.
-    pub expected_slot_count: u64,
+    /// For how many slots the batch had been expected at the start of the block's slot.
+    pub expected_age: Option<f64>,
     pub has_grant: bool,
     /// A number that the proposer cannot predict. It selects the unit that stands for the batch.
     pub sample_number: usize,
 }
 
 impl HeldBatch<'_> {
+    /// Whether the proposers of `slot_count` earlier slots were expected to include the batch.
+    fn has_missed_slots(&self, slot_count: u8) -> bool {
+        self.expected_age.is_some_and(|age| age >= f64::from(slot_count))
+    }
+
     /// The unit with the entry that `sample_number` selects.
     fn get_sampled_unit(&self) -> &[PreparedPayment] {
         let index = self.sample_number % self.payments.len();
@@ -50,6 +58,8 @@ struct OriginCounts {
     expected_count: usize,
     /// Required, and not in the block.
     omitted_count: usize,
+    /// The same, weighted by age.
+    omitted_weight: f64,
 }
 
 /// What a block omits of the payments that it must hold.
@@ -57,7 +67,7 @@ struct OriginCounts {
 pub(crate) struct Omissions {
     /// The payments that are expected for the first time, estimated from one unit of each batch.
     pub new_count: usize,
-    /// Their fraction of each origin's expected payments, as a mean by stake.
+    /// Their fraction of each origin's expected payments, weighted by age, as a mean by stake.
     pub new_fraction: f64,
     /// Whether it omits a payment that an earlier proposer was expected to include.
     pub is_repeated: bool,
@@ -76,15 +86,15 @@ impl Omissions {
         let mut origins = BTreeMap::<Owner, OriginCounts>::new();
         let (mut old_count, mut unproven_batches) = (0, Vec::new());
         for batch in batches.filter(|batch| !batch.payments.is_empty()) {
-            let (payment_count, is_old) = (batch.payments.len(), batch.expected_slot_count > 1);
+            let (payment_count, is_old) = (batch.payments.len(), batch.has_missed_slots(1));
             let inclusion = get_inclusion(&batch.get_sampled_unit()[0]);
             if inclusion == Inclusion::Included {
                 let counts = origins.entry(batch.owner).or_default();
                 counts.included_count += payment_count;
-                counts.expected_count += payment_count * usize::from(batch.expected_slot_count > 0);
+                counts.expected_count += payment_count * usize::from(batch.expected_age.is_some());
                 old_count += payment_count * usize::from(is_old);
             }
-            if is_old || (inclusion == Inclusion::Omitted && batch.expected_slot_count > 0) {
+            if is_old || (inclusion == Inclusion::Omitted && batch.expected_age.is_some()) {
                 unproven_batches.push(batch);
             }
         }
@@ -98,16 +108,18 @@ impl Omissions {
             let is_within_share =
                 origin_count as f64 <= batch.owner.get_share(membership) * guaranteed_count as f64;
             let is_guaranteed = match has_backlog {
-                true => is_within_share && batch.has_grant && batch.expected_slot_count > 2,
-                false => is_within_share || batch.expected_slot_count > 1,
+                true => is_within_share && batch.has_grant && batch.has_missed_slots(2),
+                false => is_within_share || batch.has_missed_slots(1),
             };
             let max_unit_size = free_count.max(if is_guaranteed { guaranteed_count } else { 0 });
-            if batch.expected_slot_count > 1 {
+            if batch.has_missed_slots(1) {
                 omissions.is_repeated |= max_unit_size > 0
                     && split_units(batch.payments).any(|unit| {
                         unit.len() <= max_unit_size && get_inclusion(&unit[0]) == Inclusion::Omitted
                     });
             } else if batch.get_sampled_unit().len() <= max_unit_size {
+                let weight = batch.expected_age.map_or(0.0, |age| (age / FULL_WEIGHT_AGE).min(1.0));
+                counts.omitted_weight += weight * batch.payments.len() as f64;
                 counts.omitted_count += batch.payments.len();
                 omissions.new_count += batch.payments.len();
             }
@@ -118,7 +130,7 @@ impl Omissions {
             let total_count = counts.expected_count + counts.omitted_count;
             if total_count > 0 {
                 let share = owner.get_share(membership);
-                omitted_share += share * counts.omitted_count as f64 / total_count as f64;
+                omitted_share += share * counts.omitted_weight / total_count as f64;
                 total_share += share;
             }
         }

@@ -78,6 +78,25 @@ fn a_block_may_omit_a_batch_that_most_reporters_but_no_quorum_hold() {
 }
 
 #[test]
+fn a_proposer_that_is_a_second_behind_is_tolerated() {
+    for size in NETWORK_SIZES {
+        for (last_arrival_ms, is_expected) in [(2_000, false), (1_000, true)] {
+            let (mut network, mut payments) = start_network(size);
+            for time_ms in (1_000..3_400).step_by(200) {
+                network.advance_clock(time_ms);
+                for node in 0..size.1 {
+                    let payment = create_payment(node as u64, 999, 5, time_ms);
+                    network.submit_payment(node, payment);
+                    payments.extend((time_ms <= last_arrival_ms).then_some(payment));
+                }
+            }
+            let is_detected = detects_omission(&mut network, 1, &payments);
+            assert_eq!(is_detected, is_expected, "{last_arrival_ms} ms in {size:?}");
+        }
+    }
+}
+
+#[test]
 fn dust_excuses_no_omission() {
     let full_count = MAX_BLOCK_PAYMENTS * 5 / 8;
     for size in NETWORK_SIZES {
