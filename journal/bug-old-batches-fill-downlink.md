@@ -13,6 +13,6 @@
 | Acknowledged payments that were not finalized | 27,000 and 34,200 | 0, but 34,500 took over 5 slots |
 | Slots until most submissions are accepted again | over 20 | 14 |
 
-**Open.** During the burst, current batches still fill the downlink, so the member finalizes nothing and must sync once it is needed. Senders should pause batches to a peer that is far behind. That was not tried: the pool has one set of peers for sending, acknowledgements and admission, and the simulator has no downlinks to check a change with.
+**Open.** During the burst, current batches still fill the downlink, so the member finalizes nothing and must sync once it is needed. Pausing the batches to a peer that is over 3 slots behind [gained nothing](lagging-nodes.md#the-bound-that-remains) in one run, so it is not enough by itself.
 
 **Tests.** `unrequested_batches_are_dropped_after_2_slots` in `slotfin-egress`, and the expected failure `known_issue_a_peer_that_is_far_behind_gets_no_new_batches` in `slotfin-replica`.
