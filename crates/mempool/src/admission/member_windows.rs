@@ -205,6 +205,9 @@ impl MemberWindows {
         let (was_late, slot_ms) = (member.is_late(uptime_ms), self.spec.clock.timing.slot_ms());
         member.record_confirmation(uptime_ms, slot_ms, delay_limit_ms + EXTRA_DELAY_MS, position);
         if member.is_late(uptime_ms) != was_late {
+            if !was_late {
+                tracing::info!(peer = %holder, "peer confirms batches late, and may limit admission");
+            }
             self.update_floor(uptime_ms);
         }
     }
