@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use slotfin_consensus::Nonce;
 use slotfin_types::{Slot, UnixMs, Vote};
 
 /// This node's vote: `PreVoting`, `Signing` and then `Released`, unless the slot is `Shed`.
@@ -32,8 +33,9 @@ pub(crate) enum ProposalPhase {
 enum SplitCheck {
     #[default]
     Pending,
-    /// The vote has split. The proposer is demoted unless a late certificate arrives.
-    DemotionPending,
+    /// The vote has split. The proposer is demoted unless a late certificate arrives. Probes
+    /// from this nonce on were sent after the check.
+    DemotionPending(Nonce),
     Done,
 }
 
@@ -92,8 +94,12 @@ impl VoteRound {
         is_pending
     }
 
-    pub fn is_demotion_pending(self) -> bool {
-        self.split_check == SplitCheck::DemotionPending
+    /// The first nonce after the split; `None` unless a demotion is pending.
+    pub fn get_demotion_nonce(self) -> Option<Nonce> {
+        match self.split_check {
+            SplitCheck::DemotionPending(nonce) => Some(nonce),
+            SplitCheck::Pending | SplitCheck::Done => None,
+        }
     }
 }
 
@@ -158,14 +164,15 @@ impl VoteRounds {
         self.split_slot
     }
 
-    pub fn record_split(&mut self, slot: Slot) {
+    pub fn record_split(&mut self, slot: Slot, next_nonce: Nonce) {
         self.split_slot = Some(slot);
-        self.get_round_mut(slot).split_check = SplitCheck::DemotionPending;
+        self.get_round_mut(slot).split_check = SplitCheck::DemotionPending(next_nonce);
     }
 
     /// Ends the pending demotion of `slot`, if it has one.
     pub fn end_pending_demotion(&mut self, slot: Slot) {
-        if let Some(round) = self.rounds.get_mut(&slot).filter(|round| round.is_demotion_pending())
+        if let Some(round) = self.rounds.get_mut(&slot)
+            && round.get_demotion_nonce().is_some()
         {
             round.split_check = SplitCheck::Done;
         }

@@ -1,12 +1,13 @@
 //! Bans never leave a network without proposers, and liars can evade a demotion.
 
+use slotfin_aggregation::AggregatorInput;
 use slotfin_consensus::PreVoteList;
 use slotfin_types::*;
 
 use super::harness::{Harness, SLOT, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput,
-    message::{ControlMessage, PreVoteMessage},
+    message::{ControlMessage, PreVoteMessage, Progress, Status},
 };
 
 fn pass_conflicting_proposals(harness: &mut Harness, rank: usize) {
@@ -76,6 +77,18 @@ fn a_double_vote_is_recorded_again_once_its_node_has_new_keys() {
     }
 }
 
+fn pass_pre_votes(harness: &mut Harness, ranks: &[usize], roots: Vec<Hash>) {
+    let message = ControlMessage::PreVote(PreVoteMessage {
+        round: SLOT.to_vote_round(),
+        list: PreVoteList { roots, is_final: false },
+        report: Default::default(),
+    });
+    for rank in ranks {
+        let packet = Packet::new(Topic::Control, SLOT, &message);
+        harness.pass_input(ReplicaInput::Packet(harness.ranking[*rank], packet));
+    }
+}
+
 /// The last-ranked replica with the proposals of `ranks`, 100 ms before the merge deadline of a slot
 /// in which half of the stake needed a second step.
 fn contest_slot(ranks: &[usize]) -> Harness {
@@ -88,16 +101,7 @@ fn contest_slot_at(mut harness: Harness, ranks: &[usize]) -> Harness {
     for rank in ranks {
         harness.pass_verified_proposal(harness.create_proposal(*rank));
     }
-    let list = PreVoteList { roots: vec![Hash([1; 32]), Hash([2; 32])], is_final: false };
-    let message = ControlMessage::PreVote(PreVoteMessage {
-        round: SLOT.to_vote_round(),
-        list,
-        report: Default::default(),
-    });
-    for rank in [1, 2] {
-        let packet = Packet::new(Topic::Control, SLOT, &message);
-        harness.pass_input(ReplicaInput::Packet(harness.ranking[rank], packet));
-    }
+    pass_pre_votes(&mut harness, &[1, 2], vec![Hash([1; 32]), Hash([2; 32])]);
     harness.run_until(SLOT_START_MS + Timing::DEFAULT.merge_deadline_ms() - 100);
     harness
 }
@@ -135,8 +139,7 @@ fn known_issue_nodes_agree_on_a_demotion_if_the_certificate_arrives_at_the_deadl
 
 /// The replica's packets are dropped, so it receives pre-votes, but no answer and no certificate.
 #[test]
-#[should_panic(expected = "a cut-off node demotes no proposer")]
-fn known_issue_a_cut_off_node_demotes_an_honest_proposer() {
+fn a_cut_off_node_demotes_no_proposer() {
     let mut connected = contest_slot(&[0]);
     connected.certify_round(0, SLOT.to_vote_round().0);
     assert!(!is_demoted_after_slot(connected, 0));
@@ -144,5 +147,40 @@ fn known_issue_a_cut_off_node_demotes_an_honest_proposer() {
     harness.run_until(SLOT_START_MS - 100);
     harness.peer_status = None;
     let is_demoted = is_demoted_after_slot(contest_slot_at(harness, &[0]), 0);
-    assert!(!is_demoted, "a cut-off node demotes no proposer");
+    assert!(!is_demoted);
+    assert!(is_demoted_after_slot(contest_slot(&[0]), 0));
+}
+
+#[test]
+fn a_node_that_lacks_the_certificate_of_its_peers_demotes_no_proposer() {
+    let mut harness = contest_slot(&[0]);
+    let progress = Progress { lock_round: SLOT.to_vote_round(), ..Progress::default() };
+    harness.peer_status = Some(Status { progress, ..Status::default() });
+    assert!(!is_demoted_after_slot(harness, 0));
+}
+
+#[test]
+fn a_node_that_is_short_of_cpu_time_demotes_no_proposer() {
+    let mut harness = Harness::new(3);
+    // The harness ends no proving job.
+    harness.replica.notify_aggregator(AggregatorInput::Proposed(SLOT));
+    assert!(!is_demoted_after_slot(contest_slot_at(harness, &[0]), 0));
+}
+
+#[test]
+fn a_demotion_ends_if_a_quorum_names_the_block_before_the_time_of_last_resort() {
+    for (offset_ms, is_demoted) in [(100, false), (1_600, true)] {
+        let mut harness = Harness::new(3);
+        let (membership, ranking) =
+            (harness.replica.context.membership().clone(), harness.ranking.clone());
+        harness.replica.reputation.demote_proposer(&membership, ranking[0], SLOT - 1);
+        harness.are_peers_pre_voting = false;
+        harness.run_until(SLOT_START_MS + offset_ms);
+        let signed = harness.create_proposal(0);
+        let header = signed.proposal.header;
+        harness.pass_verified_proposal(signed);
+        harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(header)));
+        pass_pre_votes(&mut harness, &[0, 1, 2], vec![header.compute_root()]);
+        assert_eq!(harness.replica.reputation.is_demoted(ranking[0]), is_demoted, "{offset_ms}");
+    }
 }

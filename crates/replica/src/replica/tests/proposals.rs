@@ -251,3 +251,26 @@ fn the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake()
     import_proposal(&mut harness, 0);
     assert_eq!(run_slot(&mut harness).1, Some(late_root));
 }
+
+#[test]
+fn a_signer_with_the_certificate_sends_no_final_list() {
+    for is_certified in [false, true] {
+        let mut harness = Harness::new(3);
+        harness.run_until(SLOT_START_MS + 2_100);
+        assert!(harness.replica.rounds.get_round(SLOT).has_voted());
+        if is_certified {
+            harness.certify_round(0, SLOT.to_vote_round().0);
+        }
+        harness.are_peers_pre_voting = false;
+        let list = PreVoteList { roots: vec![Hash([1; 32]); 3], is_final: false };
+        harness.replica.pre_votes.record_list(
+            &harness.replica.context,
+            harness.ranking[0],
+            SLOT.to_vote_round(),
+            &list,
+        );
+        harness.pass_input(ReplicaInput::Tick);
+        let own_list = harness.replica.pre_votes.find_own_list(SLOT.to_vote_round()).unwrap();
+        assert_eq!(own_list.is_final, !is_certified);
+    }
+}
