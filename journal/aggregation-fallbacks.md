@@ -51,9 +51,9 @@ These runs have 6 to 10 slots and about 100 sampled payments each, so the p99 va
 | Event | Response |
 |---|---|
 | A prover dies | Its senders send again to the position's backup, then to the other provers in turn. |
-| A live input is late | The position starts 300 ms (plus a round trip) after the planned time, and forwards the input beside its proof. |
+| A live input is late | The position starts 300 ms (plus a round trip) after the planned time, and forwards the input beside its proof. Above 131 nodes, a leaf waits [only as long as the missing votes take to prove](waits-at-a-cut.md). |
 | A job cannot end by its deadline | It is not started, and its inputs are forwarded unmerged. |
-| A job runs twice as long as predicted, plus 250 ms | Its inputs are forwarded, and the node reports a lower speed. An idle slow prover measures itself again after 800 ms. |
+| A job runs twice as long as predicted, plus 250 ms | Its inputs are forwarded, and the node reports a lower speed. An idle slow prover measures itself again after 800 ms. In a bare quorum of over 131 nodes, a confirm job forwards them after 1.4 times its modelled time. |
 | No quorum by the cut-off time | Each node broadcasts its pieces that no broadcast covers: proofs first, raw votes last. Above 65 nodes, small hosts send their raw votes to *collectors* in one of about 16 groups, which broadcast them as one list. The cut-off is 1.35 times the predicted time plus 300 ms, and at the latest the end of the merge interval (of the slot, above 8,192 validators). |
 | Raw votes or leaves complete a quorum before the planned proofs | A vote round waits for those proofs while they can still give a quorum: leaves until about 200 ms after the planned time, raw votes until the cut-off time. |
 | A piece reaches only some nodes | Those pass it on to their [subscribers](subscriptions.md#the-steps). A host broadcasts its votes itself if the pieces that contain them have repeats or divide them, or if its last collectors fail. |
@@ -61,7 +61,7 @@ These runs have 6 to 10 slots and about 100 sampled payments each, so the p99 va
 | The counted pieces are too many or too deep for a timely root | The root prover verifies the remaining proofs, and selects again. No node blames it for such a round. |
 | Votes are split | The minority's pieces are forwarded unmerged, so every node counts them for fork choice. |
 | A relay drops a piece | The origin announces each piece to all nodes; one that still needs it pulls it, from the origin or as a subscriber. Relays are used above 21 nodes. |
-| Many nodes fail at once | The first probe timeout of a slot makes a node probe all peers. In a large network, their [silence](../docs/protocol.md#digests) already ends their duties. If over an eighth of a relay tree is dead, its origin sends the piece again. |
+| Many nodes fail at once | The first probe timeout of a slot makes a node probe all peers. In a large network, their [silence](../docs/protocol.md#digests) already ends their duties. If over an eighth of a relay tree is dead, its origin sends the piece again; above 131 nodes, only while it has no certificate. |
 | A node withholds two planned broadcasts in a row, or sends an invalid piece | It gets no duties for 8 slots. A node that withholds only below the top level is bypassed at the cut-off time, but not identified. On links too slow for raw votes, a host whose votes were withheld proves them itself for 8 slots. |
 | Nodes hold different rosters | A piece for an unknown plan is broadcast after 300 ms. |
 | A confirm round is late | Raw votes replace it, on fast links also [in the next slot](../docs/protocol.md#late-rounds). Above 8,192 validators, it runs into the next slot. Its mergers are from the few subtrees that the next quorum can omit. If the plan cannot fit it there either, the next vote round finalizes the block. |
@@ -76,7 +76,7 @@ The lane runs one job at a time, by class:
 |---|---|
 | Proposal (the block never waits for it) | the slot's end |
 | Vote round | the end of the merge interval; above 8,192 validators, the next slot's votes |
-| Confirm round, after the node's own vote jobs | the next slot's votes; above 8,192 validators, 900 ms into that slot; its start if the node proposes next |
+| Confirm round, after the node's own vote jobs | the next slot's votes; above 8,192 validators or 131 nodes, 900 ms into that slot; its start if the node proposes next |
 | Root merge, after the node's own confirm jobs | the slot's end |
 | Speed measurement | |
 

@@ -13,7 +13,9 @@
 | 20 kills of those nodes | 21 | 0 |
 | 6 one-way cuts of 8 of 25 nodes | 90 | 2 |
 
-**What remains.** The last two exclusions are untraced. A node judges by its own plan, also if the certified block had another, and a top prover whose job is cancelled counts as missing.
+A node also judged by its own plan if the certified block had another, and never forgot a miss. It now judges only a round whose quorum has its own vote's target, and forgets a miss after 8 slots. The table predates both.
+
+**What remains.** A top prover whose job is cancelled counts as missing.
 
 **Cost.** A withholder that disconnects in every slot is not excluded. It could already avoid that by broadcasting one vote.
 

@@ -26,3 +26,5 @@ The same fleet with four cores and [digests](digests.md), one run each. The late
 | Redundant | 2,716 | 2,624 | 2,662 | 2,268 | 2,760 | 1,902 | 1,974 |
 
 Every cut gains, by 200 to 840 ms, and a healthy slot loses 30 to 40. The figure that counts includes the faults, so the default `automatic` now selects redundant jobs where they were measured: from 128 nodes, with four verifier cores, and while the doubled proofs take at most 5% of the typical link, which at 4,096 validators means about 700 Mbit/s. Two cores were not measured again.
+
+They [were later](waits-at-a-cut.md), with second provers that broadcast only missing proofs, and `automatic` now starts at two cores.

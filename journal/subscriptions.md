@@ -75,7 +75,7 @@ A fourth, in which one vote took both backup jobs of a node, needed its own rule
 ## The steps
 
 1. About 200 ms after the planned time of its certificate, a node without one subscribes to its
-   *publishers*, with the signers that it has counted. A healthy round has no subscriptions.
+   *publishers*, with the signers that it has counted. Above 131 nodes it subscribes with its first pull. A healthy round has no subscriptions.
 2. A publisher offers the counted pieces that add signers to those, or the root proof alone. It offers a
    piece that it had to pull at once, and any other when it can no longer be in transit.
 3. The subscriber pulls each piece from one publisher, at first from the nearest, and offers it in turn.

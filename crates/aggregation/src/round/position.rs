@@ -7,22 +7,22 @@ use slotfin_types::{
     Bitfield, Interval, JobShape, Pacing, PartialCertificate, Round, Stake, UnixMs, Verified, Vote,
 };
 
-use super::submission::Destination;
+use super::{shedding::has_late_fallback, submission::Destination, tally::is_near_duplicate};
 use crate::{
     JobClass, Plan,
     context::Context,
-    job::{JobCost, combine_shapes},
-    plan::{Output, PlannedInput},
+    job::{JobCost, combine_shapes, make_leaf_shape},
+    plan::{PlannedInput, Source},
     prover_scheduler::{Admission, ProverScheduler},
 };
 
 /// The most jobs of one round for positions in which the plan gives this node no part, and which
 /// have a live candidate before it. This bounds the proving work that peers can cause.
 const MAX_BACKUP_JOBS: usize = 2;
-/// In a large network, a position waits only this long for the last part in this many of its live stake.
-/// A leaf there has dozens of hosts, of which one is nearly always late.
-const STRAGGLER_TIMEOUT_MS: u64 = 25;
-const STRAGGLER_STAKE_DIVISOR: u128 = 16;
+/// The shortest wait of a leaf for its last votes.
+const MIN_STRAGGLER_TIMEOUT_MS: u64 = 25;
+/// The time of a job, as a percentage of the modelled time, after which it is late.
+const LATE_JOB_PERCENT: f64 = 140.0;
 
 enum Phase {
     Collecting,
@@ -30,6 +30,8 @@ enum Phase {
     Proving {
         task_id: u64,
         inputs: Vec<Verified<PartialCertificate>>,
+        /// When the job counts as overrun at the latest.
+        overrun_time: UnixMs,
     },
     /// The position has sent its output, and passes on late inputs.
     Forwarding,
@@ -38,7 +40,7 @@ enum Phase {
 /// What a position passes on.
 pub(super) struct PositionOutput {
     pub plan: Arc<Plan>,
-    pub output: Output,
+    pub position_index: usize,
     pub proof: Option<Verified<PartialCertificate>>,
     /// The inputs that `proof` does not cover.
     pub unmerged: Vec<Verified<PartialCertificate>>,
@@ -53,8 +55,43 @@ struct HeldPosition {
     partials: Vec<Verified<PartialCertificate>>,
     /// The indexes of the planned inputs that have arrived.
     complete_inputs: Bitfield,
+    /// The signers of all inputs so far.
+    signers: Bitfield,
+    /// The start that the plan predicts from the arrival of the first input.
+    planned_start: UnixMs,
     /// The time at which the position stops waiting for inputs.
     latest_start: UnixMs,
+}
+
+/// How much longer a leaf of a large network waits for `missing_count` of its `live_count` votes. It
+/// has dozens of hosts, of which some are nearly always late. Late votes follow its proof, so it waits
+/// only for the time that they add to the merge of two such leaves.
+fn find_straggler_timeout_ms(
+    context: &Context,
+    missing_count: usize,
+    live_count: usize,
+) -> Option<u64> {
+    let max_count = live_count / if has_late_fallback(context) { 2 } else { 16 };
+    (context.is_network_large() && (1..=max_count).contains(&missing_count)).then(|| {
+        let cost = JobCost::from_spec(&context.spec);
+        let [base_ms, job_ms] =
+            [0, 2 * missing_count].map(|count| cost.estimate_ms(make_leaf_shape(count)));
+        MIN_STRAGGLER_TIMEOUT_MS.max((job_ms - base_ms) as u64)
+    })
+}
+
+/// When a job of `shape` that starts now forwards its inputs, although its prover has not overrun. A
+/// bare quorum needs every confirm leaf, and the raw votes of one cost a node about as much as its proof.
+fn find_overrun_time(context: &Context, round: Round, shape: JobShape) -> UnixMs {
+    let membership = &context.spec.membership;
+    let live_stake = membership.sum_node_stake(&context.live_nodes);
+    let is_needed = !membership.is_quorum(live_stake - live_stake.0 / 8);
+    if is_needed && round.is_confirm() && context.is_network_large() && has_late_fallback(context) {
+        let job_ms = JobCost::from_spec(&context.spec).estimate_ms(shape);
+        context.now + (job_ms * LATE_JOB_PERCENT / 100.0) as u64
+    } else {
+        UnixMs::MAX
+    }
 }
 
 impl HeldPosition {
@@ -72,34 +109,38 @@ impl HeldPosition {
                 return false;
             }
         }
-        let (mut live_stake, mut missing_stake, mut is_complete) = (Stake(0), Stake(0), true);
+        let (mut live_count, mut missing_count, mut is_complete) = (0, 0, true);
         for (index, PlannedInput { source, .. }) in position.inputs.iter().enumerate() {
             if self.plan.has_host(source, &|host| context.is_live(host)) {
-                let stake = self.plan.get_stake(source);
-                live_stake = live_stake + stake.0;
+                let vote_count = match source {
+                    Source::Votes { ranks, .. } => ranks.len(),
+                    Source::Child(_) => 0,
+                };
+                live_count += vote_count;
                 if !self.complete_inputs.contains(index) {
-                    (missing_stake, is_complete) = (missing_stake + stake.0, false);
+                    (missing_count, is_complete) = (missing_count + vote_count, false);
                 }
             }
         }
-        let straggler_deadline = context.now + STRAGGLER_TIMEOUT_MS;
-        if !is_complete
-            && straggler_deadline < self.latest_start
-            && self.is_dispensable(context, missing_stake, live_stake)
-        {
-            self.latest_start = straggler_deadline;
+        if let Some(timeout_ms) = find_straggler_timeout_ms(context, missing_count, live_count) {
+            let deadline =
+                (context.now + timeout_ms).max(self.planned_start + MIN_STRAGGLER_TIMEOUT_MS);
+            self.latest_start = self.latest_start.min(deadline);
         }
         is_complete || context.poll_deadline(self.latest_start.min(latest_start))
     }
 
-    /// Whether `missing_stake` is a small share of `live_stake`, and the proofs would be a quorum even
-    /// if every position lacked twice that share.
-    fn is_dispensable(&self, context: &Context, missing_stake: Stake, live_stake: Stake) -> bool {
-        let [missing, live] = [missing_stake, live_stake].map(|stake| u128::from(stake.0));
-        missing * STRAGGLER_STAKE_DIVISOR <= live && context.is_network_large() && {
-            let planned = u128::from(self.plan.sum_planned_stake(&context.live_nodes).0);
-            let proved = planned * (live - 2 * missing) / live.max(1);
-            context.spec.membership.is_quorum(Stake(proved as u64))
+    /// Keeps what `partial` adds to the earlier inputs. A redundant plan delivers each input twice.
+    fn add_partial(&mut self, partial: Verified<PartialCertificate>) {
+        let added_signers = partial.signers.difference(&self.signers);
+        let partial = match partial.get_depth() {
+            _ if !self.plan.is_redundant => Some(partial),
+            None => partial.select_signers(&added_signers),
+            Some(_) => (!is_near_duplicate(&partial, &added_signers)).then_some(partial),
+        };
+        if let Some(partial) = partial {
+            self.signers.insert_all(&partial.signers);
+            self.partials.push(partial);
         }
     }
 
@@ -178,7 +219,8 @@ impl HeldPosition {
                 }
                 let class = JobClass::from_round(round);
                 let task_id = prover.start_job(context, round, class, inputs.clone());
-                self.phase = Phase::Proving { task_id, inputs };
+                let overrun_time = find_overrun_time(context, round, shape);
+                self.phase = Phase::Proving { task_id, inputs, overrun_time };
             }
         }
     }
@@ -191,8 +233,7 @@ impl HeldPosition {
                 input.vote != proof.vote || !input.signers.is_subset(&proof.signers)
             });
         }
-        let output = self.plan.positions[self.index].output;
-        PositionOutput { plan: self.plan.clone(), output, proof, unmerged }
+        PositionOutput { plan: self.plan.clone(), position_index: self.index, proof, unmerged }
     }
 }
 
@@ -234,8 +275,11 @@ impl Positions {
             // The timeout counts from the first input's arrival, so it needs no common clock.
             let position = &plan.positions[route.position_index];
             let lead_ms = position.start_ms - position.inputs[route.input_index].arrival_ms;
+            let planned_start = now + lead_ms as u64;
             HeldPosition {
-                latest_start: now + lead_ms as u64 + plan.get_input_timeout_ms(),
+                signers: Bitfield::default(),
+                planned_start,
+                latest_start: planned_start + plan.get_input_timeout_ms(),
                 plan,
                 index: route.position_index,
                 phase: Phase::Collecting,
@@ -243,7 +287,7 @@ impl Positions {
                 complete_inputs: Bitfield::default(),
             }
         });
-        held.partials.push(partial);
+        held.add_partial(partial);
         if is_last {
             held.complete_inputs.insert(route.input_index);
         }
@@ -256,7 +300,8 @@ impl Positions {
                 && matches!(&held.partials[..], [votes] if votes.signers == *signers)
         };
         if let Some(held) = self.held.values_mut().find(is_match) {
-            held.phase = Phase::Proving { task_id, inputs: std::mem::take(&mut held.partials) };
+            let inputs = std::mem::take(&mut held.partials);
+            held.phase = Phase::Proving { task_id, inputs, overrun_time: UnixMs::MAX };
         }
     }
 
@@ -275,8 +320,8 @@ impl Positions {
             }
             match &mut held.phase {
                 Phase::Collecting => return None,
-                Phase::Proving { inputs, .. } => {
-                    if !prover.is_overrun() && !context.poll_deadline(deadline) {
+                Phase::Proving { inputs, overrun_time, .. } => {
+                    if !prover.is_overrun() && !context.poll_deadline(deadline.min(*overrun_time)) {
                         return None;
                     }
                     held.partials.append(inputs);

@@ -35,7 +35,8 @@ struct Availability {
     copy_origins: BTreeSet<NodeIndex>,
     /// The announcements that a copy made unnecessary are needed again if that copy is dropped.
     announcements: Vec<(NodeIndex, AnnouncedPartial, UnixMs)>,
-    /// The kind and the time of the first pull. The other kinds wait for its timeout.
+    /// The kind and the time of the first pull. The other kinds wait for its timeout, except for
+    /// publishers in a large network, where an announcer ignores most pulls.
     first_pull: Option<(HolderKind, UnixMs)>,
 }
 
@@ -57,6 +58,10 @@ impl Repair {
         (self.sent_pulls.iter()).any(|(digest, announcer)| {
             *announcer == peer && self.partials[digest].copy_origins.is_empty()
         })
+    }
+
+    pub fn has_pulled(&self) -> bool {
+        !self.sent_pulls.is_empty()
     }
 
     pub fn is_pulled_from(&self, digest: Hash, peer: NodeIndex) -> bool {
@@ -137,6 +142,7 @@ impl Repair {
             let first_pull = &mut self.partials.entry(partial.digest).or_default().first_pull;
             let (first_kind, first_time) = *first_pull.get_or_insert((partial.kind, now));
             (first_kind == partial.kind
+                || partial.kind == HolderKind::Publisher && context.is_network_large()
                 || context.poll_deadline(first_time + policy.initial_timeout_ms))
                 && self.sent_pulls.insert((partial.digest, holder))
         });

@@ -32,6 +32,7 @@ pub struct Faults {
     pub is_not_voting: bool,
     pub is_missing_rosters: bool,
     pub vote_delay_ms: u64,
+    pub confirm_delay_ms: u64,
     /// Selects the block that the node votes for.
     pub fork: u8,
     pub prover_slowdown: Option<f64>,
@@ -359,7 +360,8 @@ impl Cluster {
         node.quorums.insert(round, Quorum { time_ms, partial_count: partials.len(), min_depth });
         self.schedule_input(self.now, index, AggregatorInput::RoundCertified(round));
         if !round.is_confirm() {
-            self.schedule_votes(index, round + 1, root.0[0], 0);
+            let delay_ms = self.nodes[index].faults.confirm_delay_ms;
+            self.schedule_votes(index, round + 1, root.0[0], delay_ms);
         }
     }
 }

@@ -1,12 +1,22 @@
 //! Above 131 hosts, lateness must not add work for every node.
 
+use std::collections::BTreeSet;
+
 use slotfin_aggregation::{
-    JobClass,
+    AggregationConfig, BackupPolicy, JobClass,
     message::{Announcement, Message},
 };
-use slotfin_types::Slot;
+use slotfin_types::{Round, Slot};
 
-use crate::cluster::{Cluster, Quorum, list_mergers, make_cluster};
+use crate::{
+    cluster::{Cluster, Quorum, list_mergers, make_cluster},
+    partials::make_even_spec,
+};
+
+fn make_cluster_without_second_provers(node_count: usize) -> Cluster {
+    let config = AggregationConfig { backups: BackupPolicy::OnSuspicion, ..Default::default() };
+    Cluster::new(make_even_spec(4_096, node_count), &config)
+}
 
 fn list_announcements(cluster: &Cluster) -> Vec<Announcement> {
     let decode_packet = |packet| match Message::from_packet(packet, 4_096)? {
@@ -18,7 +28,7 @@ fn list_announcements(cluster: &Cluster) -> Vec<Announcement> {
 
 #[test]
 fn announcements_follow_a_proof_in_groups_that_all_pull_it_at_the_same_time() {
-    let mut cluster = make_cluster(4_096, 200);
+    let mut cluster = make_cluster_without_second_provers(200);
     cluster.hop_ms = 60;
     cluster.run_until(1, 0);
     let mut groups = Vec::new();
@@ -38,7 +48,7 @@ fn announcements_follow_a_proof_in_groups_that_all_pull_it_at_the_same_time() {
 
 #[test]
 fn fallbacks_reach_all_nodes_without_announcements_although_a_third_relays_nothing() {
-    let mut cluster = make_cluster(4_096, 200);
+    let mut cluster = make_cluster_without_second_provers(200);
     cluster.nodes.iter_mut().step_by(3).for_each(|node| node.faults.is_not_relaying = true);
     for position in cluster.nodes[0].aggregator.get_report().vote_plan.positions {
         cluster.nodes[position.node.to_usize()].faults.prover_slowdown = Some(100.0);
@@ -83,11 +93,89 @@ fn find_quorum(dead_count: usize, delay_ms: u64) -> Quorum {
 }
 
 #[test]
-fn leaves_wait_for_a_few_late_hosts_only_in_a_bare_quorum() {
-    for (dead_count, expected_delays_ms) in [(0, 0..=80), (128, 180..=260)] {
+fn leaves_do_not_wait_for_a_few_late_hosts_even_in_a_bare_quorum() {
+    for dead_count in [0, 128] {
         let [prompt, late] = [0, 250].map(|delay_ms| find_quorum(dead_count, delay_ms));
         let case = format!("{dead_count} dead: {prompt:?}, {late:?}");
-        assert!(expected_delays_ms.contains(&(late.time_ms - prompt.time_ms)), "{case}");
+        assert!(late.time_ms <= prompt.time_ms + 80, "{case}");
         assert_eq!(late.min_depth, prompt.min_depth, "{case}");
     }
+}
+
+/// The number of proofs of `round`, without its root, that origins have sent into relay trees.
+fn count_broadcast_proofs(cluster: &Cluster, round: Round) -> usize {
+    let proofs = cluster.sent_packets.iter().filter_map(|packet| {
+        let Message::Broadcast(partial) = Message::from_packet(packet, 4_096)? else { return None };
+        let (tree, is_root) = (packet.relay.as_ref()?, 3 * partial.signers.len() >= 2 * 4_096);
+        (partial.vote.target.round == round && partial.get_depth().is_some() && !is_root)
+            .then(|| (tree.origin, tree.members.len(), packet.body.clone()))
+    });
+    BTreeSet::from_iter(proofs).len()
+}
+
+#[test]
+fn second_provers_broadcast_only_the_proofs_of_silent_mergers() {
+    let [healthy, faulty] = [false, true].map(|is_silent| {
+        let mut cluster = make_cluster(4_096, 200);
+        cluster.run_until(1, 50);
+        let mergers = list_mergers(&cluster);
+        for index in &mergers {
+            cluster.nodes[*index].faults.is_withholding = is_silent;
+        }
+        cluster.run_until(2, 0);
+        let round = Slot(1).to_vote_round();
+        assert!(count_broadcast_proofs(&cluster, round) <= mergers.len());
+        cluster.get_worst_quorum(round)
+    });
+    assert_eq!(faulty.min_depth, healthy.min_depth);
+    assert!(faulty.time_ms <= healthy.time_ms + 200, "{healthy:?} {faulty:?}");
+}
+
+#[test]
+fn subscriptions_alone_repair_the_trees_of_relays_whose_failure_is_noticed_late() {
+    let [healthy, faulty] = [false, true].map(|has_failures| {
+        let mut cluster = make_cluster_without_second_provers(600);
+        cluster.hop_ms = 60;
+        cluster.run_until(1, 400);
+        let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
+        let is_victim = |index: &usize| {
+            has_failures
+                && index % 10 < 3
+                && positions.iter().all(|job| job.node.to_usize() != *index)
+        };
+        cluster.kill_nodes(&Vec::from_iter((0..600).filter(is_victim)), 3_000);
+        cluster.run_until(2, 0);
+        let round = Slot(1).to_vote_round();
+        (cluster.get_worst_quorum(round), count_broadcast_proofs(&cluster, round))
+    });
+    assert!(faulty.0.time_ms <= healthy.0.time_ms + 650, "{healthy:?} {faulty:?}");
+    assert_eq!(faulty.1, healthy.1);
+}
+
+#[test]
+fn a_confirm_round_that_starts_at_the_end_of_its_slot_ends_on_proofs() {
+    let mut cluster = make_cluster(4_096, 200);
+    cluster.hop_ms = 60;
+    cluster.nodes.iter_mut().for_each(|node| node.faults.confirm_delay_ms = 2_100);
+    cluster.run_until(2, 2_000);
+    let finalized = cluster.get_worst_quorum(Slot(1).to_confirm_round());
+    assert!(finalized.time_ms > 4_000 && finalized.min_depth.is_some(), "{finalized:?}");
+}
+
+#[test]
+fn a_bare_quorum_does_not_wait_for_a_slow_confirm_leaf() {
+    let [healthy, slow] = [None, Some(1.9)].map(|prover_slowdown| {
+        let mut cluster = make_cluster_without_second_provers(200);
+        cluster.kill_nodes(&Vec::from_iter((0..60).map(|index| index * 3)), 0);
+        cluster.run_until(1, 50);
+        let report = cluster.nodes[1].aggregator.get_report();
+        while cluster.nodes[1].quorums.is_empty() {
+            cluster.run_until(1, cluster.now % 4_000 + 10);
+        }
+        let leaf = &report.confirm_plan.positions[0];
+        cluster.nodes[leaf.node.to_usize()].faults.prover_slowdown = prover_slowdown;
+        cluster.run_until(2, 0);
+        cluster.get_worst_quorum(Slot(1).to_confirm_round())
+    });
+    assert!(slow.time_ms <= healthy.time_ms + 200, "{healthy:?} {slow:?}");
 }

@@ -31,3 +31,15 @@ fn is_merger_blamed(has_disconnection: bool) -> bool {
 fn a_peer_is_blamed_only_for_a_slot_throughout_which_it_was_live() {
     assert_eq!([false, true].map(is_merger_blamed), [true, false]);
 }
+
+#[test]
+fn a_node_that_has_not_voted_with_the_quorum_blames_no_peer() {
+    let mut cluster = make_cluster(4_095, NODE_COUNT);
+    let merger = list_mergers(&cluster)[0];
+    let reporters = [1, 2].map(|offset| (merger + offset) % NODE_COUNT);
+    cluster.nodes[merger].faults.is_withholding = true;
+    cluster.nodes[reporters[1]].faults.is_not_voting = true;
+    cluster.run_until(3, 0);
+    let is_blamed = reporters.map(|index| cluster.nodes[index].blamed_peers.contains(merger));
+    assert_eq!(is_blamed, [true, false]);
+}

@@ -36,6 +36,11 @@ impl Timing {
     /// would otherwise delay those on every link and in every verifier queue.
     pub const UNMERGED_PROOF_DELAY_MS: u64 = 120;
 
+    /// How long the second prover of a top job waits for the proof of the first.
+    pub const fn backup_broadcast_delay_ms(hop_ms: u64) -> u64 {
+        90 + hop_ms
+    }
+
     /// The time between fallback levels, in which the previous level is sent and verified. A relay
     /// tree takes about eight times `proof_ms`, the time of one copy.
     pub const fn fallback_step_ms(hop_ms: u64, proof_ms: u64) -> u64 {

@@ -1,0 +1,44 @@
+# Where the slots of a cut wait in a large network
+
+**[W]** is 200 simulated nodes with a weight of 5 and two cores, and the stolen CPU time of [the experiment](real-fleets.md#in-the-simulator) (`STEAL_FACTOR=1`; its cost factor is now built in). The load is 9,000 tx/s,
+and 30% of stake is cut off 1.1 s into a slot. Figures are ms after the slot's start, on the median node. Single seeds differ by several hundred ms, so [W] resolves no smaller gain.
+
+## Problem
+
+On [1,000 real nodes](fleet-profile.md#1000-nodes-with-five-load-generators), the slot of the cut and the next two were final at 4,376, 5,552 and 4,769 ms. [W] has 4,729, 5,216 and 5,206, as means of three seeds. A trace of its jobs and broadcasts showed these waits.
+
+| Wait | Change, above 131 hosts | Gain alone, among aggregators with unlimited cores |
+|---|---|---|
+| A leaf of a bare quorum waited up to 420 ms for its slowest host. | Once half of its votes are there, it waits for twice the time that the others take to prove. Late votes follow its proof without a collection delay. | With 3% of hosts 250 ms late: under 80 ms instead of 234 |
+| Each job of a bare quorum is needed, so a dead or slow prover delays the round. | [Redundant jobs](redundant-jobs.md) from two cores. A second prover broadcasts only what is missing 90 ms and a hop later, and nodes verify a near duplicate last. | Silent mergers cost 152 ms and no fallback |
+| A proof reached a third of 1,000 nodes through relays that had just died. Its origin serves 32 pulls, and an ignored pull blocked those from publishers for 420 ms. | A node subscribes with its first pull, and pulls from publishers at once. Those offer a proof after one hop instead of 260 ms. | 600 hosts: 2,029 ms instead of 2,320 |
+| Once the dead relays were noticed, all proofs were sent again, during the confirm round. | Not after the certificate. | 11 broadcasts instead of 22 |
+| A confirm round that began after 3,800 ms proved one host's votes in each leaf, and sent 6 MB of raw votes into the next slot. | Its jobs may end 900 ms into that slot. | A third fewer bytes, but 120 ms *later* |
+| The last confirm leaf ran at half speed, 250 ms after the others. | A bare quorum forwards its votes after 1.4 times the modelled time. | [W]: 7 of 9 slots sooner, by a median of 100 ms |
+| One late node's second step made every node send a final list, during the confirm round. | Not after the certificate, at any size. | One exchange |
+
+| [W], final at | Before the cut | The cut | The next slot | The one after |
+|---|--:|--:|--:|--:|
+| Before | 2,823 | 4,729 | 5,216 | 5,206 |
+| Without redundant jobs, and the last two changes | 2,690 | 4,059 | 4,424 | 3,967 |
+| Without the change of the last confirm leaf | 2,739 | 3,823 | 4,138 | 3,703 |
+
+Both prototypes also deferred the probes of all peers that follow a timeout. That was not measured alone, and is not adopted, because a cut-off node would notice its state 3 s later.
+
+**Compatibility.** No message, plan id or rule of consensus changes. While releases are mixed, a second prover gets only some inputs, which can cost broadcasts but no vote. No mixed network of that size was run.
+
+## Not adopted
+
+| Attempt | [W]: the cut and the next two slots | |
+|---|---|---|
+| Verifiers at niceness 0 | 3,888, 4,566, 4,346 | The next block is validated later. |
+| No routine probes in a slot's last 750 ms | 4,171, 5,036, 4,693 | With the next attempt but one. They become overdue, and then run during the rounds. |
+| The same for 500 ms, and overdue probes while the leaves are proved | 3,707, 4,447, 4,295 | Two seeds gained, and one lost 1.6 s. |
+| Late merges forward their inputs too | 3,776, 4,191, 3,875 | Nodes verify both the leaves and the merge. |
+| A bare quorum with a late vote runs no merges | 4,257, 4,142, 4,134 | The median node is justified up to 500 ms sooner, but the slowest are not. It also gives up merged proofs. In that build, a prover sent its proof directly to the second one, which then repaired no relay tree. |
+| [Naming a block of last resort early](late-control-traffic.md#not-adopted) | | No traced slot of the cut had an omission, so it was not tried again. |
+
+## What stands in the way
+
+A bare quorum needs 95% of the remaining nodes three times in a slot. That percentile loses about 40% of its two cores to its host, and is saturated at 9,000 tx/s: [W] charges 2,500 ms a slot for payments, 500 to 900 for control
+packets and 400 to 900 for verification, of its 4,700. Among 1,000 simulated nodes, all proofs had arrived by 2,400 ms; the median node was justified at 2,592, and that percentile at about 3,250. So only less CPU time moves it.
