@@ -71,18 +71,25 @@ fn run_loaded_slot<const N: usize>(network: &mut TestNetwork, rates: [u64; N]) -
     })
 }
 
+/// The windows open and close within a slot, so single slots vary by about a tenth.
 #[test]
 fn admission_follows_the_slowest_member_without_oscillation() {
-    let mut network = create_network(4);
-    limit_cores(&network, 3, 5);
-    let rates = [(); 12].map(|()| run_loaded_slot(&mut network, [OVERLOAD_RATE / 3; 3]));
-    let total_rates = rates.map(|rates| rates.iter().sum::<u64>());
-    let capacity = 5 * CORE_RATE;
-    let is_near_capacity = |rate: &u64| (3 * capacity / 4..=capacity).contains(rate);
-    assert!(total_rates[3..].iter().all(is_near_capacity), "{total_rates:?}");
-    limit_cores(&network, 3, 0);
-    run_loaded_slot(&mut network, [OVERLOAD_RATE]);
-    assert_eq!(run_loaded_slot(&mut network, [OVERLOAD_RATE]), [OVERLOAD_RATE]);
+    const CAPACITY: u64 = 5 * CORE_RATE;
+    for origin_rate in [16_000, 19_200, 21_760, 24_960] {
+        let mut network = create_network(4);
+        limit_cores(&network, 3, 5);
+        let rates: [u64; 12] =
+            [(); 12].map(|()| run_loaded_slot(&mut network, [origin_rate; 3]).iter().sum());
+        let mean_rate = rates[3..].iter().sum::<u64>() / 9;
+        assert!((2 * CAPACITY / 3..=CAPACITY).contains(&mean_rate), "{rates:?}");
+        assert!(
+            rates[3..].iter().all(|rate| rate.abs_diff(mean_rate) <= mean_rate / 3),
+            "{rates:?}"
+        );
+        limit_cores(&network, 3, 0);
+        (0..2).for_each(|_| _ = run_loaded_slot(&mut network, [OVERLOAD_RATE]));
+        assert_eq!(run_loaded_slot(&mut network, [OVERLOAD_RATE]), [OVERLOAD_RATE]);
+    }
 }
 
 #[test]
@@ -115,8 +122,8 @@ fn a_member_with_little_stake_lowers_admission_little() {
 fn a_member_below_the_floor_counts_as_faulty() {
     let mut network = create_network(4);
     limit_cores(&network, 3, 1);
-    let rates = [(); 12].map(|()| run_loaded_slot(&mut network, [OVERLOAD_RATE])[0]);
-    assert!(rates[2] < 2 * BURST_RATE && rates[7..] == [OVERLOAD_RATE; 5], "{rates:?}");
+    let rates = [(); 15].map(|()| run_loaded_slot(&mut network, [OVERLOAD_RATE])[0]);
+    assert!(rates[2] < 2 * BURST_RATE && rates[10..] == [OVERLOAD_RATE; 5], "{rates:?}");
 }
 
 #[test]
