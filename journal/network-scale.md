@@ -34,3 +34,5 @@ On 12 nodes, continued reports changed nothing, so the loop was not the cause th
 **Random scenarios.** `--forced-size` leaves the scenarios without it unchanged. 800 runs passed: 450 seeds at size 140, 150 more with changes, and 100 each at 40 and 70. Their load is 1 to 5 tx/s, so they test the paths and not their capacity.
 
 **The cost of unsampled runs** has no cheap cause. The profile of 24 nodes is flat: `memmove` has 5%, and no other function over 2.5%; most is the pools' own work for each batch. Memory is about 750 bytes for each payment and node, and was not profiled.
+
+**An open find.** Of 370 further runs at size 140, 80 with operators and 40 with transactions, one had overdue payments: 45,000 tx/s on uplinks of 20 Mbit/s, with a faulty relay and a bare quorum. The pool of dd5efdf8 fails it too. It is `scenarios/known-issues/burst-beside-faulty-relay.toml`, and fails in 6 of 9 seeds. Three seeds all pass at size 128 and all fail at 129, so surveys are the trigger. The probable cause, not traced: a survey acknowledges a batch that only a third of stake holds, and blocks then leave out what the quorum cannot fetch in time.

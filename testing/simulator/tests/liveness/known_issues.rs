@@ -82,3 +82,10 @@ fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
     let slots = report.unwrap().summary.slots;
     assert_eq!(slots.root_by_deadline, slots.total, "a root proof missed the merge interval");
 }
+
+#[test]
+#[should_panic(expected = "a node or a payment exceeds the lag limit only with the trigger")]
+fn known_issue_a_large_network_finalizes_a_burst_on_slow_uplinks_beside_a_faulty_relay() {
+    let options = Options::default();
+    check_file("burst-beside-faulty-relay", NODE_OR_PAYMENT, &options, remove_uplink_limits);
+}
