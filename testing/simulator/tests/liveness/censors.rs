@@ -49,8 +49,7 @@ fn censors_that_omit_a_few_entry_nodes_delay_a_payment_by_at_most_one_slot() {
 
 /// In these seeds, censors lead several slots in a row, and the dust of their blocks becomes due.
 #[test]
-#[should_panic(expected = "dust has displaced payments from an honest block")]
-fn known_issue_a_backlog_of_dust_displaces_no_payment_from_an_honest_block() {
+fn a_backlog_of_dust_displaces_no_payment_from_an_honest_block() {
     let mut scenario = build_censor_scenario("dust_censor", "nodes:6,7", 40);
     scenario.network.max_block_payments = 1_000;
     for seed in [15, 14, 6] {
