@@ -4,6 +4,7 @@
 //! that runs one node's part of that tree, with its failovers and fallbacks. Proving, verifying,
 //! sending and the tally of certificates belong to the caller.
 
+mod absences;
 mod aggregator;
 mod config;
 mod context;

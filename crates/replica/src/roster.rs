@@ -31,6 +31,17 @@ pub(crate) fn build_roster(
     }
 }
 
+/// `live_nodes` without `absent_hosts`. An absence can be mistaken, so it never takes away the quorum.
+pub(crate) fn omit_absent_hosts(
+    membership: &Membership,
+    live_nodes: &Bitfield,
+    absent_hosts: Option<&Bitfield>,
+) -> Bitfield {
+    (absent_hosts.map(|hosts| live_nodes.difference(hosts)))
+        .filter(|nodes| membership.is_quorum(membership.sum_node_stake(nodes)))
+        .unwrap_or_else(|| live_nodes.clone())
+}
+
 /// The largest `verifier_core_count` that nodes with a quorum of stake reach.
 fn find_quorum_core_count(membership: &Membership, statuses: &[Status]) -> u8 {
     let mut nodes: Vec<_> = membership.iter_nodes().zip(statuses).collect();
@@ -48,6 +59,17 @@ mod tests {
     use slotfin_types::{ChainSpec, Genesis};
 
     use super::*;
+
+    #[test]
+    fn a_roster_omits_absent_hosts_unless_the_quorum_needs_them() {
+        let membership = Membership::from_hosts(7, (0..7).map(|index| (NodeIndex(index), 1)));
+        let live_nodes: Bitfield = (0..6).collect();
+        for (absent_count, expected) in [(1, 1..6), (2, 0..6)] {
+            let hosts: Bitfield = (0..absent_count).collect();
+            let expected: Bitfield = expected.collect();
+            assert_eq!(omit_absent_hosts(&membership, &live_nodes, Some(&hosts)), expected);
+        }
+    }
 
     #[test]
     fn a_roster_has_the_cores_of_a_quorum_and_no_region_for_an_unknown_node() {

@@ -75,7 +75,10 @@ impl<'a> BudgetPlanner<'a> {
         let [vote, confirm] = [rounds.0, rounds.1].map(|mut plan| {
             self.add_reserve_leaves(&mut plan);
             let max_delegated_votes = self.count_max_delegated_votes(&plan);
-            Arc::new(Plan { id, proof_transfer_ms, max_delegated_votes, ..plan })
+            let percents = self.roster.job_time_percents.iter().enumerate();
+            let omitted_nodes =
+                percents.filter(|(_, percent)| **percent == 0).map(|(index, _)| index).collect();
+            Arc::new(Plan { id, proof_transfer_ms, max_delegated_votes, omitted_nodes, ..plan })
         });
         Plans { vote, confirm, shedding, upload_bytes }
     }

@@ -58,7 +58,7 @@ fn list_collectors(context: &Context, schedule: &Schedule) -> Vec<NodeIndex> {
     let neighbors: Vec<_> = membership.iter_nodes().filter(is_neighbor).collect();
     let mut groups = neighbors.chunks(membership.node_count().div_ceil(GROUP_COUNT));
     let mut group = groups.find(|group| group.contains(&context.node)).unwrap_or_default().to_vec();
-    group.retain(|node| *node == context.node || context.is_live(*node));
+    group.retain(|node| *node == context.node || context.is_available(*node));
     // Nodes with adjacent indexes often fail together.
     let round_bytes = schedule.round().0.to_le_bytes();
     group.sort_by_cached_key(|node| {

@@ -84,7 +84,7 @@ fn find_straggler_timeout_ms(
 /// bare quorum needs every confirm leaf, and the raw votes of one cost a node about as much as its proof.
 fn find_overrun_time(context: &Context, round: Round, shape: JobShape) -> UnixMs {
     let membership = &context.spec.membership;
-    let live_stake = membership.sum_node_stake(&context.live_nodes);
+    let live_stake = membership.sum_node_stake(&context.list_available_nodes());
     let is_needed = !membership.is_quorum(live_stake - live_stake.0 / 8);
     if is_needed && round.is_confirm() && context.is_network_large() && has_late_fallback(context) {
         let job_ms = JobCost::from_spec(&context.spec).estimate_ms(shape);
@@ -111,7 +111,7 @@ impl HeldPosition {
         }
         let (mut live_count, mut missing_count, mut is_complete) = (0, 0, true);
         for (index, PlannedInput { source, .. }) in position.inputs.iter().enumerate() {
-            if self.plan.has_host(source, &|host| context.is_live(host)) {
+            if self.plan.has_host(source, &|host| context.is_available(host)) {
                 let vote_count = match source {
                     Source::Votes { ranks, .. } => ranks.len(),
                     Source::Child(_) => 0,
@@ -195,7 +195,7 @@ impl HeldPosition {
             |input: &PlannedInput| self.plan.get_sender(&input.source) == context.node;
         let mut candidates = self.plan.iter_candidates(self.index);
         let first_candidate =
-            candidates.find(|node| *node == context.node || context.is_live(*node));
+            candidates.find(|node| *node == context.node || context.is_available(*node));
         let is_backup =
             first_candidate != Some(context.node) && !position.inputs.iter().any(is_own_input);
         let (indexes, shape) = self.select_inputs(context);

@@ -193,8 +193,14 @@ impl Cluster {
     fn start_slot(&mut self) {
         let slot = self.next_slot;
         self.next_slot = slot + 1;
-        let percents = self.nodes.iter().map(|node| {
-            if node.faults.is_down { 0 } else { node.aggregator.get_job_time_percent() }
+        let proposer = slot.0 as usize % self.nodes.len();
+        let absent_hosts = self.nodes[proposer].aggregator.get_absent_hosts();
+        let percents = self.nodes.iter().enumerate().map(|(index, node)| {
+            if node.faults.is_down || absent_hosts.contains(index) {
+                0
+            } else {
+                node.aggregator.get_job_time_percent()
+            }
         });
         let roster = Roster {
             hop_ms: self.hop_ms as u16,
@@ -202,7 +208,6 @@ impl Cluster {
             upload_mbit_s: self.nodes.iter().map(|node| node.upload_mbit_s).collect(),
             ..Roster::default()
         };
-        let proposer = slot.0 as usize % self.nodes.len();
         self.schedule_input(self.now + 10, proposer, AggregatorInput::Proposed(slot));
         for index in 0..self.nodes.len() {
             let faults = self.nodes[index].faults.clone();

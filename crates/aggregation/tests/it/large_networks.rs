@@ -179,3 +179,36 @@ fn a_bare_quorum_does_not_wait_for_a_slow_confirm_leaf() {
     });
     assert!(slow.time_ms <= healthy.time_ms + 200, "{healthy:?} {slow:?}");
 }
+
+/// 100 hosts after slot 1, in which every fourth has sent no partial.
+fn make_cluster_with_withholders() -> Cluster {
+    let mut cluster = make_cluster(4_096, 100);
+    for node in cluster.nodes.iter_mut().skip(3).step_by(4) {
+        (node.faults.is_withholding, node.faults.is_not_relaying) = (true, true);
+    }
+    cluster.run_until(2, 0);
+    cluster
+}
+
+#[test]
+fn hosts_without_a_vote_in_a_failed_tree_are_absent_and_delay_no_later_round() {
+    let mut cluster = make_cluster_with_withholders();
+    let absent_hosts = cluster.nodes[0].aggregator.get_absent_hosts();
+    assert!((3..100).step_by(4).all(|index| absent_hosts.contains(index)), "{absent_hosts:?}");
+    cluster.run_until(3, 0);
+    let [first, second] = [1, 2].map(|slot| cluster.get_worst_quorum(Slot(slot).to_vote_round()));
+    assert!(first.time_ms > 2_000 && second.time_ms <= 1_400, "{first:?} {second:?}");
+    assert!(cluster.get_worst_quorum(Slot(2).to_confirm_round()).time_ms <= 3_000);
+    let mut blamed_peers = cluster.nodes.iter().flat_map(|node| node.blamed_peers.iter());
+    assert!(blamed_peers.all(|index| index % 4 == 3));
+}
+
+#[test]
+fn one_vote_ends_the_absence_of_a_host_that_the_plan_omits() {
+    let mut cluster = make_cluster_with_withholders();
+    cluster.run_until(3, 0);
+    assert!(cluster.nodes[0].aggregator.get_absent_hosts().len() >= 25);
+    cluster.nodes.iter_mut().for_each(|node| node.faults = Default::default());
+    cluster.run_until(5, 0);
+    assert!(cluster.nodes.iter().all(|node| node.aggregator.get_absent_hosts().is_empty()));
+}

@@ -62,6 +62,7 @@ impl SlotState {
             reputation: &self.reputation,
             live_nodes: &self.live_nodes,
             slow_nodes: &self.slow_nodes,
+            absent_hosts: None,
             lock: Checkpoint { round: self.context.get_vote_round(SLOT - 1), root },
             finalized_round: Round(0),
             follows_split: false,
@@ -100,6 +101,17 @@ fn a_node_with_a_slow_uplink_has_no_turn_but_its_block_counts() {
     assert_eq!(state.list_proposal_offsets(), [None, Some(0), Some(300), Some(450)]);
     let root = state.add_proposal(0, Validity::Valid);
     assert_eq!(state.decide_vote(), (Choice::Proposal(root), 0));
+}
+
+#[test]
+fn an_absent_host_has_no_turn_but_its_block_counts() {
+    let mut state = SlotState::new();
+    let hosts: Bitfield = [state.get_node(0).to_usize()].into_iter().collect();
+    let view = SlotView { absent_hosts: Some(&hosts), ..state.get_view() };
+    assert_eq!([0, 1].map(|rank| decide_proposal(&view, state.get_node(rank))), [None, Some(0)]);
+    let root = state.add_proposal(0, Validity::Valid);
+    let view = SlotView { absent_hosts: Some(&hosts), ..state.get_view() };
+    assert_eq!(decide_vote(&view), (Choice::Proposal(root), 0));
 }
 
 #[test]
