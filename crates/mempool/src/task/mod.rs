@@ -24,7 +24,7 @@ use crate::wire::{MAX_BATCH_PAYMENTS, encode_sealed_batches};
 pub const MAX_RUNNING_TASKS: usize = 4;
 
 /// A signature check takes no further request or packet once it has this many payments: by default
-/// 512, from which a larger check is hardly cheaper.
+/// 512. [`crate::load_monitor`] raises that for peers' batches.
 pub(crate) fn compute_task_capacity(spec: &ChainSpec) -> usize {
     (spec.set.parameters.max_block_payments as usize / 512).clamp(1, 512)
 }

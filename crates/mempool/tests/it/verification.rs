@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use slotfin_mempool::wire::{BatchMessage, BatchStream, encode_batches};
 use slotfin_mempool::{
-    BatchKeys, CoreUsage, MAX_RUNNING_TASKS, Pool, PoolInput, PoolOutput, PoolSetup, PoolTime,
-    Resolution, SignedRoot, TaskClass,
+    BatchKeys, ClientId, CoreUsage, MAX_RUNNING_TASKS, Pool, PoolInput, PoolOutput, PoolSetup,
+    PoolTime, Resolution, SignedRoot, TaskClass,
 };
 use slotfin_types::{Hash, NodeIdentity, NodeIndex, Packet, RelayTree, Slot};
 
@@ -126,6 +126,28 @@ fn the_answer_for_a_proposal_does_not_wait_for_a_backlog() {
     let resolution = voter.port.resolve_manifest(SLOT_MS + 150, header, resolver);
     assert!(matches!(resolution, Resolution::Ready(_)));
     assert!((1_500..2_500).contains(&voter.pool.get_stats().pending_payments));
+}
+
+#[test]
+fn only_a_heavy_load_is_verified_and_sealed_in_longer_periods() {
+    for (count_per_ms, expected_checks, expected_seal_count) in [(9, 45..55, 1), (20, 22..32, 0)] {
+        let chain = TestChain::new(4, 1_000, 262_144);
+        let (mut pool, mut check_count) = (chain.start_node(0, 0).machine.into_inner(), 0);
+        for now in 1_000..2_505 {
+            let origin = 1 + now as u32 % 3;
+            let batch = seal_batches(&chain, origin..origin + 1, now as u32, count_per_ms);
+            let input = PoolInput::Packet(NodeIndex(origin), batch[0].to_packet(Slot(0)));
+            let classes = run_checks(&mut pool, now, [input]);
+            check_count += if now >= 2_005 { classes.len() } else { 0 };
+        }
+        assert!(expected_checks.contains(&check_count), "{check_count} at {count_per_ms} a ms");
+        let payments = (0..100).map(|sender| create_payment(sender, 0, 5, 0)).collect();
+        run_checks(&mut pool, 2_505, [PoolInput::Submit(0, ClientId(0), payments)]);
+        for (now, expected) in [(2_506, expected_seal_count), (2_525, 1)] {
+            run_checks(&mut pool, now, [PoolInput::Tick]);
+            assert_eq!(pool.get_view().get_stats().counters.sealed_batches, expected);
+        }
+    }
 }
 
 #[test]
