@@ -9,7 +9,18 @@
 
 **Fix.** Once the queue has shed requests for 300 ms without becoming empty, its timeout is 50 ms. It still keeps 2,048 payments for up to 300 ms, because the send window opens in steps. So a short stall or a small load is treated as before. A refused payment is still looked up first, so the pool refuses no id that it holds.
 
-One run each, on cores whose speed varied by a factor of two; the CPU time of a payment shows that. These prototypes had no reserve of 2,048, and the final rule was not timed.
+Four nodes of two AMD EPYC cores without IFMA, with 100,000 a second offered. Both programs ran at the same time on separate cores, three times. The new one also had the [cheaper search for invalid signatures](invalid-signature-search.md), and larger batches and groups under a heavy load.
+
+| | Before | After |
+|---|---|---|
+| Refusal p50, ms | 1,079, 1,072, 1,065 | 415, 417, 380 |
+| **Refusal p99, ms** | 1,538, 1,497, 1,467 | **968, 962, 880** |
+| Acknowledgement p50, ms | 751, 747, 737 | 355, 348, 322 |
+| Undecided attempts | 17,713, 12,598, 14,346 | 3,486, 3,555, 3,373 |
+| Finalized without an acknowledgement | 3,490, 1,448, 1,498 | 0, 187, 0 |
+| Finalized a second | 44,000, 44,400, 45,200 | 47,100, 49,000, 46,800 |
+
+Prototypes without the reserve of 2,048 ran once each with IFMA, on cores whose speed varied by a factor of two. The CPU time of a payment shows that speed.
 
 | Timeout in overload, ms | µs a payment | Refusal p50 / p99, ms | Acknowledgement p50 / p99, ms | Undecided attempts |
 |--:|--:|--:|--:|--:|
@@ -20,7 +31,7 @@ One run each, on cores whose speed varied by a factor of two; the CPU time of a 
 | 100, with the two rejected rules | 18.9 | 508 / 1,141 | 226 / 951 | 12,689 |
 | 60 | 23.4 | 680 / 1,871 | 389 / 1,360 | 98,111 |
 
-**The p99 of three attempts is still above 1 s.** One undecided attempt takes 850 ms, and those come from late confirmations. A stalled send window still admits `max_block_payments` / 512 payments at each origin.
+**There the p99 of three attempts stayed above 1 s.** One undecided attempt takes 850 ms, and those come from late confirmations. A stalled send window still admits `max_block_payments` / 512 payments at each origin.
 
 A refusal also no longer subscribes to the tip for each payment, and the look-ups of refused ids are prefetched. Those took about 0.6 and 1.4% of a node's time in the overload; the gain was not measured.
 
