@@ -6,7 +6,7 @@
 
 **Fix.** [Each origin limits what it has outstanding at a member that confirms late](overload-on-uneven-machines.md), down to a floor above the customer's burst. A member that falls behind anyway [catches up sooner](lagging-nodes.md).
 
-**Cost.** In overload, the network finalizes what its slowest member verifies: 29,000 instead of about 110,000 tx/s before the crash in that case. A faulty member can lower admission to the floor. No format changes.
+**Cost.** In overload, the network finalizes what its slowest member verifies: about 40,000 instead of 110,000 tx/s before the crash in that case. A faulty member can lower admission to the floor. No format changes.
 
 **Open.** Admission does not follow a member that is slower than the floor, or any member of a network of over 128.
 

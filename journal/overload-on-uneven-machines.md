@@ -68,11 +68,26 @@ Without a crash: 100,000 tx/s for 20 s, 300,000 for 48 s, and 35,000 for 12 s. E
 
 "Both" also has [the later rule for the backlog](block-limit-under-overload.md#one-block-takes-the-backlog). With 16 equal nodes, A changes the rate by under 0.2%.
 
-B alone keeps the lag and the 5 slots, at up to 2.4 times the rate. Only A keeps the 7 s, and the promises rank above the throughput. B covers what A cannot: members below the floor, and large networks.
+B alone keeps the lag, at up to 2.4 times the rate. It keeps the 5 slots only for some times of the crash: at 44.1 s instead of 45 s, 3,160 simulated payments were overdue, and none with both designs at 44.1, 46 or 47.5 s. Only A comes near the 7 s, and the promises rank above the throughput. B remains for the members that A does not follow.
+
+On real processes, with the crash. Each row is one run unless it says otherwise.
+
+| Node 3 | Design | Lag | Overdue | p99, s | Thousand tx/s |
+|---|---|--:|--:|--:|--:|
+| One core | Neither; the generator was late | 5 | 748,292 | 37.1 | 58 |
+| | A, with a window of 1 s | 2 | 0 | 9.0 | 29 |
+| | B, [measured separately](lagging-nodes.md) | 2 | 0 | over 12 | 79 |
+| | Both, three runs | 1 | 0 | 6.9, 6.9, 6.8 | 40, 36, 47 |
+| Half a core, 60,000 tx/s | Both | 1 | 0 | 8.1 | 14 |
+| A disk of 6 MiB/s, 40,000 tx/s | A | 2 | 0 | 10.1 | 35 |
+| A disk of 2 MiB/s, 20,000 tx/s | A | **9** | **19,883** | 34.6 | 15 |
+| Like the others | A; the generator was late | 1 | 0 | 8.1 | 105 of 108 offered |
+
+The two runs with a slow disk preceded the rule for groups of confirmations. A slow downlink and `capacity.toml` were not run on real processes. Simulated, 8 nodes of 2 or 4 cores finalize all of 50,000 tx/s with and without A.
 
 ## What stands in the way
 
-- **The rate is that of the slowest member.** 200,000 tx/s need every machine to verify that many.
+- **The rate is that of the slowest member.** 200,000 tx/s need every machine to verify that many. In the pool's tests the origins reach only 65 to 85% of that member's rate, and single slots vary by a tenth.
 - **Members below the floor.** A disk of 2 MiB/s carries about 11,000 tx/s, and a downlink of 10 Mbit/s about 7,500. No floor that protects the burst of 9,000 from a liar can follow them.
 - **Above 128 members A is off**, and costs nothing. About 21 sampled members confirm each batch there, so an origin hears too seldom from any one.
 - **A member that catches up for over 2 slots** limits admission if it verifies slower than the load meanwhile. Its confirmations do not show why it is slow.

@@ -54,6 +54,6 @@ fn a_crash_that_makes_the_slowest_member_needed_stalls_nothing() {
     let text = "name = 'slow-member'\nseed = 1\nduration_s = 76\n\
         network = { nodes = 4, validators = 64, wallets = 200000, node_mbit_s = 10000, max_block_payments = 1048576 }\n\
         load = [{ tps = 3000 }, { at_s = 8, tps = 120000 }]\n\
-        fault = [{ at_s = 45, duration_s = 31, kind = 'kill', target = 'nodes:2' }]";
+        fault = [{ at_s = 44.1, duration_s = 28, kind = 'kill', target = 'nodes:2' }]";
     check_overload(text, &Options { node_core_counts, ..Options::default() }, 15_000);
 }
