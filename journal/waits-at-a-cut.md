@@ -15,6 +15,7 @@ On [1,000 real nodes](fleet-profile.md#1000-nodes-with-five-load-generators), th
 | Once the dead relays were noticed, all proofs were sent again, during the confirm round. | Not after the certificate. | 11 broadcasts instead of 22 |
 | A confirm round that began after 3,800 ms proved one host's votes in each leaf, and sent 6 MB of raw votes into the next slot. | Its jobs may end 900 ms into that slot. | A third fewer bytes, but 120 ms *later* |
 | The last confirm leaf ran at half speed, 250 ms after the others. | A bare quorum forwards its votes after 1.4 times the modelled time. | [W]: 7 of 9 slots sooner, by a median of 100 ms |
+| The first probe timeout made a node probe all peers, in the middle of the round. | It waits for the round's end, or 3 s, and then probes only the peers that made no statement. | [W], the cut, two seeds: 3,874 and 3,417 instead of 4,179 and 4,192 |
 | One late node's second step made every node send a final list, during the confirm round. | Not after the certificate, at any size. | One exchange |
 
 | [W], final at | Before the cut | The cut | The next slot | The one after |
@@ -23,7 +24,7 @@ On [1,000 real nodes](fleet-profile.md#1000-nodes-with-five-load-generators), th
 | Without redundant jobs, and the last two changes | 2,690 | 4,059 | 4,424 | 3,967 |
 | Without the change of the last confirm leaf | 2,739 | 3,823 | 4,138 | 3,703 |
 
-Both prototypes also deferred the probes of all peers that follow a timeout. That was not measured alone, and is not adopted, because a cut-off node would notice its state 3 s later.
+The last two rows are of prototypes. We first left out the deferred probes as unimportant, and the cut's slot lost most of its gain. They cost a cut-off node up to 3 s more before it refuses payments.
 
 **Compatibility.** No message, plan id or rule of consensus changes. While releases are mixed, a second prover gets only some inputs, which can cost broadcasts but no vote. No mixed network of that size was run.
 
@@ -32,10 +33,10 @@ Both prototypes also deferred the probes of all peers that follow a timeout. Tha
 | Attempt | [W]: the cut and the next two slots | |
 |---|---|---|
 | Verifiers at niceness 0 | 3,888, 4,566, 4,346 | The next block is validated later. |
-| No routine probes in a slot's last 750 ms | 4,171, 5,036, 4,693 | With the next attempt but one. They become overdue, and then run during the rounds. |
+| No routine probes in a slot's last 750 ms | 4,171, 5,036, 4,693 | Together with late merges that forward their inputs. They become overdue, and then run during the rounds. |
 | The same for 500 ms, and overdue probes while the leaves are proved | 3,707, 4,447, 4,295 | Two seeds gained, and one lost 1.6 s. |
 | Late merges forward their inputs too | 3,776, 4,191, 3,875 | Nodes verify both the leaves and the merge. |
-| A bare quorum with a late vote runs no merges | 4,257, 4,142, 4,134 | The median node is justified up to 500 ms sooner, but the slowest are not. It also gives up merged proofs. In that build, a prover sent its proof directly to the second one, which then repaired no relay tree. |
+| A bare quorum with a late vote runs no merges | 4,257, 4,142, 4,134 | The median node is justified up to 500 ms sooner, but the slowest are not. It also gives up merged proofs. That build lacked the deferred probes; without those, the merges have 4,185, 4,204 and 3,722 in two of the seeds. |
 | [Naming a block of last resort early](late-control-traffic.md#not-adopted) | | No traced slot of the cut had an omission, so it was not tried again. |
 
 ## What stands in the way
