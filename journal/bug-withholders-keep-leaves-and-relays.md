@@ -52,6 +52,10 @@ The median node's time of finality in the four slots of a fault of a quarter of 
 
 With `faulty_relay`, with killed nodes and without a fault, two seeds each differ by at most 10 ms. No run excludes a node that was not excluded before. The parts of the rule were not measured apart.
 
+The whole scenario has a simulated p99 of 6.9 s, and every slot is final by 3.4 s.
+
+Overloaded nodes (`--cores 1 --node-weight 2`, final after 4 to 6.5 s) mark honest hosts in most rounds: the median node up to 23, mostly 0 to 3. One run each, healthy, with killed nodes and with `faulty_relay`: a slot's finality moves by -210 to +190 ms. The last exceeds the lag limit with the rule and without it.
+
 **Cost.** An honest host that is marked loses its jobs and its turn for about a slot. A host of 0.2.0 can stay in the reserve for 32 slots. No format changes.
 
 **Open.** The first failed round is as slow as before, and it recurs every 33 slots. A withholder that sends one vote in each slot is never absent: see [that attack](bug-withholder-keeps-its-duties.md).
