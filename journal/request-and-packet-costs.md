@@ -26,6 +26,7 @@ Sizes follow from the code. Times are CPU time of the node for each answer in th
 | `GET /v1/blocks/{height}`, `/v1/events` | 216 bytes a payment, shared; four chunks of 96 KiB | linear in what the client reads, plus those chunks | the memory for old blocks and for chunks; a queue of 2; a stream's lease |
 | `GET /v1/finality`, `POST /v1/sync` | a proof or a part, up to 15 MiB | a copy of it, and a disk read | queues of 1, 4 and 2; the followers' two rates |
 | `GET /v1/validators` | linear in the set | 0.1 ms at 64 validators | a queue of 1 |
+| `GET /v1/genesis` | 1.4 MB, and the list of nodes | 2 ms | the same queue, which also encodes it |
 | `GET /v1/status`, accounts, lanes, supply, `/health…`, `/openapi.json` | none | 0.02 ms | none |
 | `POST /v1/changes` (private) | 181 MiB | 0.4 s | a queue of 1; only its body is leased |
 | `/metrics`, `/health/stop` (private) | linear in the peers | the same | a queue of 1; one check a slot |

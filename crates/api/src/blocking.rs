@@ -2,7 +2,12 @@
 
 use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 
+use axum::{
+    Json,
+    response::{IntoResponse as _, Response},
+};
 use parking_lot::Mutex;
+use serde::Serialize;
 use slotfin_types::api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -87,6 +92,16 @@ impl FairQueue {
         self.shared.run_read(read).await
     }
 
+    /// [`FairQueue::run_read`] for a large value. The queue also limits its encoding, which would
+    /// otherwise occupy every thread that serves requests.
+    pub(crate) async fn run_json_read<T: Serialize>(
+        &self,
+        client: IpAddr,
+        read: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<Response> {
+        self.run_read(client, || Ok(Json(read()?).into_response())).await
+    }
+
     /// Waits until `client` has fewer than `capacity` requests in progress. The result counts as one.
     pub(crate) async fn admit_client(
         &self,
@@ -132,6 +147,23 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Its JSON is the number of free units of the queue at the time of the encoding.
+    struct FreeUnitCount(Arc<Semaphore>);
+
+    impl Serialize for FreeUnitCount {
+        fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            self.0.available_permits().serialize(serializer)
+        }
+    }
+
+    #[tokio::test]
+    async fn a_json_read_holds_its_unit_during_the_encoding() {
+        let queue = FairQueue::new("reads", 1);
+        let value = FreeUnitCount(queue.shared.permits.clone());
+        let response = queue.run_json_read([127, 0, 0, 1].into(), || Ok(value)).await.unwrap();
+        assert_eq!(axum::body::to_bytes(response.into_body(), 16).await.unwrap(), "0");
+    }
 
     #[tokio::test]
     async fn a_backlog_of_one_client_delays_another_by_one_read() {

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, ops::Range};
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, extract::State, response::Response};
 use slotfin_types::{
     AccountKey, BlockHeader, ChainSpec, Height, MAX_CLOCK_SKEW_MS, Reference, UnixMs,
     api::{BlockPayment, ErrorCode, ErrorResponse},
@@ -57,7 +57,7 @@ pub(super) async fn get_statement(
     Extension(client): Extension<IpAddr>,
     PathSegment(account): PathSegment<AccountKey>,
     query: QueryParameters,
-) -> ApiResult<Json<StatementResponse>> {
+) -> ApiResult<Response> {
     let order = query.parse_value("order")?.unwrap_or_default();
     let has_credits = query.parse_value("credits")?.unwrap_or(true);
     let reference = query.parse_value::<Reference>("reference")?;
@@ -98,14 +98,14 @@ pub(super) async fn get_statement(
             .filter(|included| reference.is_none_or(|value| included.payment.reference == value))
             .filter_map(|included| describe_entry(backend.get_spec(), account, included))
             .filter(|entry| has_credits || entry.direction != Direction::Credit);
-        Ok(Json(StatementResponse {
+        Ok(StatementResponse {
             payments: payments.collect(),
             next_cursor: next_cursor.map(|cursor| cursor.to_string()),
             height: last_header.height,
             is_open_ended,
-        }))
+        })
     };
-    state.statements.run_read(client, read_page).await
+    state.statements.run_json_read(client, read_page).await
 }
 
 /// The bounds of a statement. An absent one is 0 or `u64::MAX`.

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use slotfin_types::{
-    ApprovedChange, ChainSpec, Epoch, Genesis, Handover, SignedChange,
+    ApprovedChange, ChainSpec, Epoch, Handover, SignedChange,
     api::ErrorResponse,
     set_summary::{CompletedChange, PendingChange, SetSummary, ValidatorsResponse},
 };
@@ -56,21 +56,21 @@ pub(super) fn parse_first_epoch(query: &QueryParameters) -> ApiResult<Epoch> {
 pub(super) async fn get_validators(
     State(state): State<SharedState>,
     Extension(client): Extension<IpAddr>,
-) -> ApiResult<Json<ValidatorsResponse>> {
+) -> ApiResult<Response> {
     let backend = state.backend.clone();
-    state.set_summaries.run_read(client, move || Ok(describe_sets(&*backend))).await
+    state.set_summaries.run_json_read(client, move || Ok(describe_sets(&*backend))).await
 }
 
 /// Its time is linear in the number of validators.
-fn describe_sets(backend: &dyn Backend) -> Json<ValidatorsResponse> {
+fn describe_sets(backend: &dyn Backend) -> ValidatorsResponse {
     let pending = backend.get_pending_change();
     let spec = backend.get_sets().get_latest();
     let pending = pending.filter(|approved| approved.signed.change.epoch == spec.epoch);
-    Json(ValidatorsResponse {
+    ValidatorsResponse {
         current_set: SetSummary::new(spec.epoch, &spec.set),
         pending_change: pending.map(|approved| describe_change(backend, &approved)),
         last_change: describe_last_change(backend, &spec),
-    })
+    }
 }
 
 /// `genesis.json`, with one page of its validators.
@@ -85,11 +85,11 @@ pub(super) async fn get_genesis(
     State(state): State<SharedState>,
     Extension(client): Extension<IpAddr>,
     query: QueryParameters,
-) -> ApiResult<Json<Genesis>> {
+) -> ApiResult<Response> {
     let first_index = query.parse_int32("from_validator")?.unwrap_or(0) as usize;
     let backend = state.backend.clone();
-    let copy_page = move || Ok(Json(backend.get_spec().genesis.copy_page(first_index)));
-    state.set_summaries.run_read(client, copy_page).await
+    let copy_page = move || Ok(backend.get_spec().genesis.copy_page(first_index));
+    state.set_summaries.run_json_read(client, copy_page).await
 }
 
 /// The proof of each change that has taken effect, oldest first.
