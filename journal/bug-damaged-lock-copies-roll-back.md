@@ -14,10 +14,21 @@
 | A file that names the saved round, written afterwards | It has the same window, and sets the flag where the duplicate keeps the lock. An earlier release that discards the lock would leave it stale, and so cause a wrong flag. |
 | The duplicate in the mirror | The mirror sets no flag, so three damaged files would still roll back. |
 
-**After a power loss.** The duplicate gets its own fsync before the confirm vote if the save's fsyncs have taken at most 20 ms. That closes the case below on such a disk,
+**After a power loss.** The duplicate gets its own fsync before the confirm vote if the save's fsyncs have taken at most 4 ms. That closes the case below on such a disk,
 and adds one fsync of a small file to the slot's critical path. An fsync after the vote was rejected by reasoning: it keeps a window, and a slow disk would pay for it too.
 The simulator's disks count as slow, so it shows neither this fsync nor its time. Tests: `damage_to_any_lock_files_of_a_fast_disk_after_a_power_loss_keeps_the_lock_or_sets_the_flag`
 and `a_power_loss_at_any_step_of_a_fast_disks_save_sets_no_flag`.
+
+The threshold was 20 ms at first. A tester (a model) measured the time from a slot's start to its finality on four idle release builds with the prover profile `test`.
+The duplicate's fsync was skipped in every second slot, and each figure is the median of 12 or 13 slots.
+
+| Fsync | Without it | With it |
+|---|--:|--:|
+| 0.4 ms, a real disk | 25.7 ms | 26.2 ms |
+| 1 ms, injected | 27.9 ms | 29.6 ms |
+| 15 ms, injected | 69.9 ms | 83.7 ms |
+
+Finality is later by the whole fsync, so the threshold is the price. At 4 ms, disks between 4 and 20 ms regain that time, and have the case below again.
 
 **Still open on a slower disk.** A power loss can drop the duplicate, and usually does, because the next save precedes the kernel's writeback. Damage to both newest copies before the next lock is then a rollback as before. A third of stake must have it to fork the chain. Those files equal the files after a save that a power loss has torn twice, which must not set the flag. Only an fsync between the save and the confirm vote separates them, and that is the fourth.
 

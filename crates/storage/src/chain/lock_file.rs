@@ -5,7 +5,7 @@
 //! to one of them loses no lock whose save has returned. The save then also overwrites the older
 //! copy of the first buffer. Once that write is on the disk, any damage that loses the lock leaves that
 //! buffer without a value, which sets the `data_loss` flag. It gets an fsync only on a fast disk,
-//! because a slow one would miss the slot with it.
+//! because the confirm vote waits for it.
 
 use super::{CertifiedCheckpoint, LOCK_NAME};
 use crate::{
