@@ -7,7 +7,7 @@ A program that follows the manual then signs a replacement, and both are paid.
 
 **Fix.** In both libraries, every call cross-checks `declined` and `expired` before it returns them, and a lane writer cross-checks the lane's count before `Rejected`.
 The commands use that code, and add only the check of `finalized`. A dispute is the existing error `Undecided` or `no_response`, so programs need no new case.
-It also makes the denying node the preferred one: a settlement then usually ends with the true status. Concurrent checks share their requests, like other lookups.
+If two nodes deny a status, one of them becomes the preferred node; [one denial is too little](bug-second-url-fakes-success.md). Concurrent checks share their requests, like other lookups.
 
 Without a chain id, a node of another chain denies a result, since the liar may have chosen the chain. A first version applied that to settlements too, so a program with one wrong URL
 beside one right one never got `expired`. A signed payment shows its own chain, so the rule now applies only to calls that have just an id, and to lanes.
@@ -25,4 +25,4 @@ A stale or unreachable honest node denies nothing, as for the commands.
 a silent node delays it by the request timeout, and a lagging one by up to 30 s.
 
 **Tests.** `crates/client/tests/failover/cross_checks.rs` and `clients/typescript/test/cross-check.test.ts`. The honest node of `a_false_decline_of_a_name_is_undecided_beside_an_honest_node`
-was silent until the command read the lane again, which is now after the check. It now answers from the false decline on, and the test also requires one payment.
+was silent until the command read the lane again, which is now after the check. It now answers from the false decline on.

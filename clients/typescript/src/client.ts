@@ -2,7 +2,7 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { normalizeAccount } from "./account.js";
-import { findDenyingNode } from "./cross-check.js";
+import { findDenyingNodes } from "./cross-check.js";
 import { LaneError, NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { type Cursor, followBlocks } from "./follower.js";
 import { normalizeKey, parseHex } from "./hex.js";
@@ -355,7 +355,7 @@ export class Client {
         const hasEnd = async (node: Node, signal: AbortSignal) =>
           (await node.fetchJson<LaneRecord>(formatLanePath(sender, lane), { signal })).count <=
           count;
-        return (await findDenyingNode(this.#pool, hasEnd, signal)) !== undefined;
+        return (await findDenyingNodes(this.#pool, hasEnd, signal)).length > 0;
       },
       submitTransaction: (...args) => this.submitTransaction(...args),
       waitForTransaction: (...args) => this.#settler.waitForSubmission(...args),

@@ -5,7 +5,7 @@ import type { Node } from "./node.js";
 import { computeCurrentSlot, convertError, type NodePool } from "./node-pool.js";
 
 /** The node that has answered, and another one. */
-const MIN_CONFIRMATION_COUNT = 2;
+export const MIN_CONFIRMATION_COUNT = 2;
 const MAX_CONCURRENT_NODES = 8;
 /** A ready node finalizes the current slot well within this time, and any other one becomes stale. */
 const MAX_NODE_DURATION_MS = 30_000;
@@ -44,33 +44,33 @@ async function pollResult(
 }
 
 /**
- * A node that denies a finalized result, if fewer than two confirm it. A node that fails or lags denies
+ * The nodes that deny a finalized result, if fewer than two confirm it. A node that fails or lags denies
  * nothing, so one healthy node suffices. One of another chain denies every result, unless
  * `isChainCertain`.
  */
-export async function findDenyingNode(
+export async function findDenyingNodes(
   pool: NodePool,
   hasResult: ResultCheck,
   signal?: AbortSignal,
   isChainCertain = pool.isChainIdGiven,
-): Promise<Node | undefined> {
-  if (pool.nodes.length < MIN_CONFIRMATION_COUNT) return undefined;
+): Promise<Node[]> {
+  if (pool.nodes.length < MIN_CONFIRMATION_COUNT) return [];
   const queue = pool.nodes.values();
   let confirmationCount = 0;
-  let denyingNode: Node | undefined;
+  const denyingNodes: Node[] = [];
   return runInScope(
     signal,
     (signal) =>
-      new Promise<Node | undefined>((resolve, reject) => {
+      new Promise<Node[]>((resolve, reject) => {
         const pollFromQueue = async () => {
           for (const node of queue) {
             const answer = await pollResult(pool, node, hasResult, isChainCertain, signal);
-            if (answer === false) denyingNode = node;
-            if (answer && ++confirmationCount === MIN_CONFIRMATION_COUNT) return resolve(undefined);
+            if (answer === false) denyingNodes.push(node);
+            if (answer && ++confirmationCount === MIN_CONFIRMATION_COUNT) return resolve([]);
           }
         };
         const polls = Array.from({ length: MAX_CONCURRENT_NODES }, pollFromQueue);
-        Promise.all(polls).then(() => resolve(denyingNode), reject);
+        Promise.all(polls).then(() => resolve(denyingNodes), reject);
       }),
   );
 }

@@ -2,7 +2,7 @@
 // effect at most once; nothing here signs a replacement. `Client` documents the public methods.
 
 import { runInScope } from "./cancellation.js";
-import { findDenyingNode } from "./cross-check.js";
+import { findDenyingNodes, MIN_CONFIRMATION_COUNT } from "./cross-check.js";
 import { NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
@@ -58,10 +58,11 @@ export class Settler {
       (await this.#fetchPaymentStatus(node, id, 0, signal)).status === status;
     // A payment can move money only on its own chain.
     const isChainCertain = this.#pool.isChainIdGiven || (!!signed && this.#isOfClientChain(signed));
-    const node = await findDenyingNode(this.#pool, hasStatus, signal, isChainCertain);
+    const nodes = await findDenyingNodes(this.#pool, hasStatus, signal, isChainCertain);
+    const [node] = nodes;
     if (!node) return response;
-    // The node that has answered may have withheld the payment, so a repetition avoids it.
-    this.#pool.preferredNode = node;
+    // A single denial may be false, and would let its node answer the next calls.
+    if (nodes.length >= MIN_CONFIRMATION_COUNT) this.#pool.preferredNode = node;
     const detail = `another node reports ${status}, but this one denies it`;
     throw new NodeError(node.url, "no_response", detail);
   }

@@ -39,8 +39,17 @@ test("no call returns a failure that another node denies", async (context) => {
     await assert.rejects((await connect()).submitPayment(signed), UndecidedError);
     await assert.rejects((await connect()).waitForPayment(signed.id), /denies it/);
     await assert.rejects((await connect()).getPaymentStatus(signed.id), /denies it/);
-    assert.equal((await (await connect()).settlePayment(signed)).status, "finalized");
+    await assert.rejects((await connect()).settlePayment(signed), UndecidedError);
   }
+});
+
+test("a repetition goes to a denying node only if two nodes deny", async (context) => {
+  const [declined, finalized] = [mockStatus("declined"), mockStatus("finalized")];
+  const client = await connectClient(context, declined, finalized);
+  await assert.rejects(client.submitPayment(signed), UndecidedError);
+  await assert.rejects(client.settlePayment(signed), UndecidedError);
+  const majorityClient = await connectClient(context, declined, finalized, finalized);
+  assert.equal((await majorityClient.settlePayment(signed)).status, "finalized");
 });
 
 test("a settlement does not believe one node beside one that holds the payment", async (context) => {

@@ -19,6 +19,7 @@ const MAX_CONCURRENT_NODES: usize = 8;
 /// A ready node finalizes the current slot well within this time, and any other one becomes stale.
 const MAX_NODE_DURATION: Duration = Duration::from_secs(30);
 const POLLS_PER_SLOT: u32 = 8;
+const DISPUTE_SUFFIX: &str = "but this one denies it";
 
 /// What the nodes say about a result.
 #[derive(PartialEq, Eq)]
@@ -26,8 +27,18 @@ enum Verdict {
     Confirmed,
     /// Fewer than two nodes confirm it, and none denies it.
     Unconfirmed,
-    /// Fewer than two nodes confirm it, and the one at this index denies it.
-    Denied(usize),
+    /// Fewer than two nodes confirm it, and `denial_count` deny it, among them the one at `index`.
+    Denied {
+        index: usize,
+        denial_count: usize,
+    },
+}
+
+impl ClientError {
+    /// Whether this is the error of a disputed status.
+    pub(crate) fn is_dispute(&self) -> bool {
+        matches!(self, Self::NoResponse { cause, .. } if cause.ends_with(DISPUTE_SUFFIX))
+    }
 }
 
 impl Client {
@@ -49,11 +60,14 @@ impl Client {
         let has_status =
             |node: Self| async move { Ok(node.read_payment_status(id).await?.status == status) };
         if status.is_terminal()
-            && let Verdict::Denied(index) = self.collect_verdict(has_status, signed).await
+            && let Verdict::Denied { index, denial_count } =
+                self.collect_verdict(has_status, signed).await
         {
-            // The node that has answered may have withheld the payment, so a repetition avoids it.
-            self.set_preferred_index(index);
-            let cause = format!("another node reports {status}, but this one denies it");
+            // A single denial may be false, and would let its node answer the next calls.
+            if denial_count >= MIN_CONFIRMATION_COUNT {
+                self.set_preferred_index(index);
+            }
+            let cause = format!("another node reports {status}, {DISPUTE_SUFFIX}");
             return Err(self.nodes[index].endpoint.create_error(cause));
         }
         Ok(response)
@@ -98,7 +112,7 @@ impl Client {
         &self,
         has_result: impl Fn(Self) -> F,
     ) -> bool {
-        matches!(self.collect_verdict(has_result, None).await, Verdict::Denied(_))
+        matches!(self.collect_verdict(has_result, None).await, Verdict::Denied { .. })
     }
 
     /// Whether two nodes confirm a finalized result; see [`Client::is_result_disputed`].
@@ -135,18 +149,21 @@ impl Client {
                 )
             })
             .buffer_unordered(MAX_CONCURRENT_NODES);
-        let (mut confirmation_count, mut denying_index) = (0, None);
+        let (mut confirmation_count, mut denying_indexes) = (0, Vec::new());
         while let Some((index, answer)) = answers.next().await {
             match answer.ok().flatten() {
                 Some(true) => confirmation_count += 1,
-                Some(false) => denying_index = Some(index),
+                Some(false) => denying_indexes.push(index),
                 None => {}
             }
             if confirmation_count == MIN_CONFIRMATION_COUNT {
                 return Verdict::Confirmed;
             }
         }
-        denying_index.map_or(Verdict::Unconfirmed, Verdict::Denied)
+        match denying_indexes.first() {
+            Some(&index) => Verdict::Denied { index, denial_count: denying_indexes.len() },
+            None => Verdict::Unconfirmed,
+        }
     }
 
     /// On this chain, `false` only once this client's node has finalized the slot in which the question began.

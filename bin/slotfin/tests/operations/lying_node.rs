@@ -253,11 +253,7 @@ fn the_only_node_cannot_make_one_of_two_equal_commands_pay_twice() {
 fn a_false_decline_of_a_name_is_undecided_beside_an_honest_node() {
     let network = &SingleNode::start("");
     let (chain_id, has_declined) = (network.get_chain_id(), Arc::new(AtomicBool::new(false)));
-    let has_answered = has_declined.clone();
-    let honest_node = Proxy::start(&network.api_address, async move |request: Request| {
-        wait_for_answer(&has_answered).await;
-        request.forward_to_node().await
-    });
+    let honest_node = start_honest_proxy(network, has_declined.clone());
     let lying_node = Proxy::start(&network.api_address, async move |request: Request| {
         let height = Height(u32::MAX.into());
         if let Some(id) = request.find_id(&chain_id) {
@@ -275,13 +271,12 @@ fn a_false_decline_of_a_name_is_undecided_beside_an_honest_node() {
         }
         request.forward_to_node().await
     });
-    // The command pays through the honest node, and the lying node then disputes that.
+    // The lying node holds the transaction, and can submit it later.
     let command = format!(
         "pay --devnet-wallet 0 --to @20 --amount 5 --name may {} {}",
         lying_node.node_flag, honest_node.node_flag
     );
-    network.expect_output(&command, 3, "denies it");
-    assert_eq!(network.get_balance(20), 5);
+    network.expect_output(&command, 3, "reports declined, but this one denies it");
 }
 
 /// Otherwise a node could silence all others by reporting another chain id first.

@@ -93,6 +93,8 @@ struct Failure {
     rejection: Rejection,
     /// Whether a new transaction would fail too.
     is_lasting: bool,
+    /// Whether the nodes contradict each other about the transaction, which no round resolves.
+    is_disputed: bool,
 }
 
 impl Failure {
@@ -100,7 +102,7 @@ impl Failure {
         let (decline_code, error_code, operation_index) = Default::default();
         let message = message.to_string();
         let rejection = Rejection { decline_code, error_code, operation_index, message };
-        Self { start_index, rejection, is_lasting }
+        Self { start_index, rejection, is_lasting, is_disputed: false }
     }
 
     fn with_decline(mut self, code: Option<DeclineCode>, operation_index: Option<u8>) -> Self {
@@ -278,6 +280,9 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
                 continue;
             }
             let Err(new_failure) = self.run_round(progress).await else { return Ok(()) };
+            if new_failure.is_disputed {
+                return Err(LaneError::Undecided(new_failure.rejection.message));
+            }
             self.state.lock().last_cause = Some(new_failure.rejection.message.clone());
             failure = Some(new_failure);
         }
@@ -451,7 +456,10 @@ impl<'a, N: LaneNetwork> LaneWriter<'a, N> {
                 ));
             }
             _ => (self.wait_for_transaction(&transaction).await)
-                .map_err(|error| Failure::new(start_index, error, false))?,
+                .map_err(|error| Failure {
+                    is_disputed: matches!(&error, SubmitError::Undecided(_, cause) if cause.is_dispute()),
+                    ..Failure::new(start_index, error, false)
+                })?,
         };
         let height = response.height.unwrap_or_default();
         if response.status == PaymentStatus::Finalized {

@@ -56,15 +56,26 @@ async fn no_call_returns_a_failure_that_another_node_denies() {
             client.detach(0).wait_for_submitted(&signed).await.unwrap_err().to_string(),
             client.detach(0).wait_for_payment(signed.id).await.unwrap_err().to_string(),
             client.detach(0).get_payment_status(signed.id).await.unwrap_err().to_string(),
+            client.detach(0).settle_payment(&signed).await.unwrap_err().to_string(),
         ];
         assert!(errors.iter().all(|error| error.contains("denies it")), "{errors:?}");
-        assert_eq!(client.settle_payment(&signed).await.unwrap().status, Finalized);
     }
 }
 
 #[tokio::test]
-async fn a_repeated_submission_avoids_the_node_that_has_withheld_the_payment() {
-    let routers = [mock_status(Expired), mock_healthy_node(Arc::default())];
+async fn a_second_node_cannot_turn_a_failure_into_a_success() {
+    let client = start_unhedged_nodes([Declined, Finalized].map(mock_status)).await;
+    let signed = sign_vector(&client).await;
+    for _ in 0..2 {
+        let result = client.settle_payment(&signed).await;
+        assert!(matches!(result, Err(SubmitError::Undecided(..))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_submission_avoids_the_node_whose_failure_two_others_deny() {
+    let honest_node = mock_healthy_node(Arc::default());
+    let routers = [mock_status(Expired), honest_node.clone(), honest_node];
     let client = start_unhedged_nodes(routers).await;
     let signed = sign_vector(&client).await;
     assert!(matches!(client.submit_payment(&signed).await, Err(SubmitError::Undecided(..))));
