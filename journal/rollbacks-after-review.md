@@ -40,3 +40,15 @@ The review proposed a new floor for each session. It was tried on `LeaseProtocol
 So it is half a fix, at a price. In the second case the process needs no message, so nothing that peers do can stop it. That window is part of every slot. To close it, a quorum must record the block of each vote before it is signed, which is a further exchange in each round. And the third case lets a node's flapping link, or a needed peer that keeps reconnecting, cost a vote in each slot. A remedy without that price: a process repeats L4 when its peers' answers show that they have seen nonces which it has not created. It needs a field in each answer and over a third of stake as witnesses, and it leaves the second case too. Neither was landed.
 
 The expected failure is `known_issue_a_process_resumed_from_a_memory_snapshot_gets_no_permit_for_a_later_used_slot`, in `crates/consensus/tests/lease_protocol.rs`. It shows the first case. No real machine was resumed.
+
+## Review
+
+A tester (a model) tried to refute both arguments, by reading and reasoning. **Both conclusions hold, but two premises are too strong.**
+
+| Attempt | Verdict |
+|---|---|
+| Peers' files do record a replacement: its votes are in their certificates. A vote above the directory's watermarks proves the rollback, and no liar can forge it. | No fix. A peer with that certificate has a position that L4 regains anyway, and a vote need not be in any stored certificate. |
+| They also hold its signed address record, in `addresses.*`. | No fix. It is saved in the background, not before the peer answers. Its sequence is a clock, and an abandoned trial start signs one too. To repair that is the third design. |
+| The operators rotate the node's keys with each replacement. | It needs no new state, and the old directory's votes no longer count. But it is a procedure with a change of the set, and detects nothing. |
+| A resumed process needs no message to sign, but it needs a new session to send. It could withhold its votes until that session shows no unknown nonce. | It closes the second case among honest peers only. A lying peer can keep the old session's keys, and read the vote. |
+| A resumed process reads its watermarks from the disk before each vote. | It covers a snapshot of the memory alone, without new state. It fails if the disk returns with the memory, as in a snapshot of a machine. |
