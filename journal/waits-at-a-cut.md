@@ -15,7 +15,7 @@ On [1,000 real nodes](fleet-profile.md#1000-nodes-with-five-load-generators), th
 | Once the dead relays were noticed, all proofs were sent again, during the confirm round. | Not after the certificate. | 11 broadcasts instead of 22 |
 | A confirm round that began after 3,800 ms proved one host's votes in each leaf, and sent 6 MB of raw votes into the next slot. | Its jobs may end 900 ms into that slot. | A third fewer bytes, but 120 ms *later* |
 | The last confirm leaf ran at half speed, 250 ms after the others. | A bare quorum forwards its votes after 1.4 times the modelled time. | [W]: 7 of 9 slots sooner, by a median of 100 ms |
-| The first probe timeout made a node probe all peers, in the middle of the round. | It waits for the round's end, or 3 s, and then probes only the peers that made no statement. | [W], the cut, two seeds: 3,874 and 3,417 instead of 4,179 and 4,192 |
+| The first probe timeout made a node probe all peers, in the middle of the round. | It waits for the round's end, or 3 s, and then probes only the peers that made no statement. | [W], the cut: 3,823 instead of 4,392 |
 | One late node's second step made every node send a final list, during the confirm round. | Not after the certificate, at any size. | One exchange |
 
 | [W], final at | Before the cut | The cut | The next slot | The one after |
@@ -28,6 +28,20 @@ The last two rows are of prototypes. We first left out the deferred probes as un
 
 **Compatibility.** No message, plan id or rule of consensus changes. While releases are mixed, a second prover gets only some inputs, which can cost broadcasts but no vote. No mixed network of that size was run.
 
+## Prediction for 1,000 real nodes
+
+`nodes-1000-validators-4096.toml` on 1,000 simulated nodes with that stolen time, shortened to 28 s: the burst from 4 to 20 s, and the cut from 9.1 to 21.1 s. One run each. The new build lacks the deferred probes and the change of the last confirm leaf.
+
+| Final at | 3,000 tx/s | The burst | The cut | The next | The one after | The heal | The next | p99 of 160 s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| dd5efdf8 | 2,490 | 2,967 | 4,810 | 5,291 | 5,803 | 5,327 | 4,421 | 9.5 s |
+| New | 2,481 | 2,906 | 4,327 | 4,622 | 4,288 | 3,966 | 3,125 | 8.4 s |
+
+That p99 is computed from the slots' finality, plus 200 ms and a uniform wait for the slot; the real run had 9.69 s. The simulator's own p99 is the slowest of about 80 sampled payments: 14.6 and 11.2 s, and 6.42 and 6.41 before the cut.
+Both runs fail the liveness check on single starved nodes, with 21 and 12 violations.
+
+The two missing changes gain 500 ms or more in [W]. **We predict 8.3 s with the cut (8.0 to 8.8), and 6.9 s before it, so both targets are probably missed.**
+
 ## Not adopted
 
 | Attempt | [W]: the cut and the next two slots | |
@@ -36,7 +50,7 @@ The last two rows are of prototypes. We first left out the deferred probes as un
 | No routine probes in a slot's last 750 ms | 4,171, 5,036, 4,693 | Together with late merges that forward their inputs. They become overdue, and then run during the rounds. |
 | The same for 500 ms, and overdue probes while the leaves are proved | 3,707, 4,447, 4,295 | Two seeds gained, and one lost 1.6 s. |
 | Late merges forward their inputs too | 3,776, 4,191, 3,875 | Nodes verify both the leaves and the merge. |
-| A bare quorum with a late vote runs no merges | 4,257, 4,142, 4,134 | The median node is justified up to 500 ms sooner, but the slowest are not. It also gives up merged proofs. That build lacked the deferred probes; without those, the merges have 4,185, 4,204 and 3,722 in two of the seeds. |
+| A bare quorum with a late vote runs no merges | 4,257, 4,142, 4,134 | The median node is justified up to 500 ms sooner, but the slowest are not. It also gives up merged proofs. That build lacked the deferred probes; without those, the merges have 4,392, 4,859 and 4,239. |
 | [Naming a block of last resort early](late-control-traffic.md#not-adopted) | | No traced slot of the cut had an omission, so it was not tried again. |
 
 ## What stands in the way
