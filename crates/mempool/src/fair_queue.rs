@@ -2,6 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The number of oldest items among which one of a heavy source is searched.
+const MAX_SEARCHED_ITEMS: usize = 256;
+
+#[derive(Default)]
+struct SourceState {
+    latest_finish_time: usize,
+    item_count: usize,
+    cost: usize,
+}
+
 struct Entry<K, T> {
     source: K,
     item: T,
@@ -17,8 +27,8 @@ pub(crate) struct FairQueue<K, T> {
     entries: BTreeMap<u64, Entry<K, T>>,
     /// The arrival numbers, each after its virtual finish time.
     schedule: BTreeSet<(usize, u64)>,
-    /// For each source with queued items, its latest finish time and its item count.
-    sources: BTreeMap<K, (usize, usize)>,
+    /// The sources with queued items.
+    sources: BTreeMap<K, SourceState>,
     virtual_time: usize,
     arrival_count: u64,
     total_cost: usize,
@@ -40,10 +50,25 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         self.entries.values().next().map(|entry| entry.arrival_ms)
     }
 
+    /// The oldest entry of a heavy source, with its arrival number. A source is heavy if it has at least
+    /// an equal share of the total cost.
+    fn find_heavy_entry(&self) -> Option<(&u64, &Entry<K, T>)> {
+        self.entries.iter().take(MAX_SEARCHED_ITEMS).find(|(_, entry)| {
+            self.sources[&entry.source].cost * self.sources.len() >= self.total_cost
+        })
+    }
+
+    /// The arrival time of the next item for [`Self::shed_heavy_item`].
+    pub fn find_heavy_arrival_ms(&self) -> Option<u64> {
+        self.find_heavy_entry().map(|(_, entry)| entry.arrival_ms)
+    }
+
     pub fn push_item(&mut self, arrival_ms: u64, source: K, cost: usize, item: T) {
-        let (latest_time, item_count) = self.sources.entry(source).or_default();
-        let finish_time = self.virtual_time.max(*latest_time) + cost;
-        (*latest_time, *item_count) = (finish_time, *item_count + 1);
+        let state = self.sources.entry(source).or_default();
+        let finish_time = self.virtual_time.max(state.latest_finish_time) + cost;
+        state.latest_finish_time = finish_time;
+        state.item_count += 1;
+        state.cost += cost;
         self.arrival_count += 1;
         self.total_cost += cost;
         self.schedule.insert((finish_time, self.arrival_count));
@@ -71,8 +96,18 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
             true => oldest_number,
             false => self.schedule.last().filter(|_| self.total_cost > max_cost)?.1,
         };
+        self.shed_entry(number)
+    }
+
+    /// Removes an item of a heavy source that has waited `timeout_ms`.
+    pub fn shed_heavy_item(&mut self, uptime_ms: u64, timeout_ms: u64) -> Option<T> {
+        let (&number, entry) = self.find_heavy_entry()?;
+        (entry.arrival_ms + timeout_ms <= uptime_ms).then(|| self.shed_entry(number))?
+    }
+
+    fn shed_entry(&mut self, number: u64) -> Option<T> {
         let entry = self.remove_entry(number)?;
-        self.sources.entry(entry.source).and_modify(|(latest_time, _)| *latest_time -= entry.cost);
+        self.sources.entry(entry.source).and_modify(|state| state.latest_finish_time -= entry.cost);
         Some(entry.item)
     }
 
@@ -85,9 +120,10 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         let entry = self.entries.remove(&number)?;
         self.schedule.remove(&(entry.finish_time, number));
         self.total_cost -= entry.cost;
-        let (_, item_count) = self.sources.get_mut(&entry.source)?;
-        *item_count -= 1;
-        if *item_count == 0 {
+        let state = self.sources.get_mut(&entry.source)?;
+        state.item_count -= 1;
+        state.cost -= entry.cost;
+        if state.item_count == 0 {
             self.sources.remove(&entry.source);
         }
         Some(entry)

@@ -52,8 +52,12 @@ impl VerificationQueue {
         self.queued_cost
     }
 
-    pub fn get_oldest_arrival_ms(&self) -> Option<u64> {
-        self.parts.get_oldest_arrival_ms()
+    /// The uptime at which [`Self::shed_part`] next finds a part that has timed out.
+    pub fn find_expiry_ms(&self, timeout_ms: u64, heavy_timeout_ms: Option<u64>) -> Option<u64> {
+        let expiry_ms = self.parts.get_oldest_arrival_ms()? + timeout_ms;
+        let heavy_expiry_ms = heavy_timeout_ms
+            .and_then(|timeout_ms| Some(self.parts.find_heavy_arrival_ms()? + timeout_ms));
+        Some(heavy_expiry_ms.map_or(expiry_ms, |time_ms| time_ms.min(expiry_ms)))
     }
 
     fn get_factor(&self, uptime_ms: u64, client: ClientId) -> usize {
@@ -96,10 +100,17 @@ impl VerificationQueue {
         (parts, cost)
     }
 
-    /// Removes a part that has waited `timeout_ms`, or that exceeds the queue's capacity.
-    pub fn shed_part(&mut self, uptime_ms: u64, timeout_ms: u64) -> Option<Request> {
+    /// Removes a part that has waited `timeout_ms`, or that exceeds the queue's capacity. For a client with
+    /// at least an equal share of the queue, `heavy_timeout_ms` applies too.
+    pub fn shed_part(
+        &mut self,
+        uptime_ms: u64,
+        timeout_ms: u64,
+        heavy_timeout_ms: Option<u64>,
+    ) -> Option<Request> {
         let max_cost = if self.queued_cost > MAX_QUEUED_COST { 0 } else { usize::MAX };
-        let part = self.parts.shed_item(uptime_ms, timeout_ms, max_cost)?;
+        let part = (self.parts.shed_item(uptime_ms, timeout_ms, max_cost))
+            .or_else(|| self.parts.shed_heavy_item(uptime_ms, heavy_timeout_ms?))?;
         self.queued_cost -= part.estimate_cost();
         Some(part)
     }
