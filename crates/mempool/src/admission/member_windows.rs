@@ -19,6 +19,8 @@ use crate::wire::Position;
 const EXTRA_DELAY_MS: u64 = 300;
 /// A window begins to apply at this multiple of the target delay, so that a preemption limits nothing.
 const ONSET_FACTOR: u64 = 2;
+/// A window that keeps no confirmation within the target delay for this long needs the onset delay again.
+const ON_TARGET_SLOTS: u64 = 2;
 /// A member drops an older batch, so that is no longer outstanding.
 const OUTSTANDING_SLOTS: u64 = 2;
 /// A shorter loss of reachability may be an effect of the member's load.
@@ -44,6 +46,8 @@ struct MemberWindow {
     target_ms: u64,
     /// The window applies until this uptime. Silence shows no backlog, so only a confirmation extends it.
     late_end_ms: u64,
+    /// Until this uptime, a recent confirmation shows that the member can meet the target delay.
+    on_target_end_ms: u64,
     /// The last uptime at which the member kept up.
     progress_ms: u64,
     /// The uptime since which the member is unreachable.
@@ -87,7 +91,11 @@ impl MemberWindow {
         self.outstanding_count -= batch.payment_count;
         self.confirmation_rate.add_count(uptime_ms, batch.payment_count);
         self.target_ms = target_ms;
-        let is_timely = uptime_ms - batch.send_ms <= ONSET_FACTOR * target_ms;
+        let delay_ms = uptime_ms - batch.send_ms;
+        if delay_ms <= target_ms {
+            self.on_target_end_ms = uptime_ms + ON_TARGET_SLOTS * slot_ms;
+        }
+        let is_timely = delay_ms <= ONSET_FACTOR * target_ms;
         if is_timely {
             // The member has got the payments of much older batches from a block.
             self.expire_batches(uptime_ms, slot_ms);
@@ -98,7 +106,9 @@ impl MemberWindow {
         {
             self.progress_ms = uptime_ms;
         }
-        let factor = if uptime_ms < self.late_end_ms { 1 } else { ONSET_FACTOR };
+        // No window shortens a round trip above the target, so such a delay must not prolong it.
+        let is_window_effective = uptime_ms < self.late_end_ms.min(self.on_target_end_ms);
+        let factor = if is_window_effective { 1 } else { ONSET_FACTOR };
         if is_faulty {
             self.late_end_ms = 0;
         } else if max_delay_ms > factor * target_ms {

@@ -1,7 +1,7 @@
-//! Pools connected by links without delay, in virtual time.
+//! Connected pools in virtual time. Links have no delay by default.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use slotfin_ledger::ExecutedBlock;
 use slotfin_mempool::{PoolCounters, PoolTime, Resolution};
@@ -22,6 +22,10 @@ pub struct TestNetwork {
     /// The sender and the topic of each delivered packet.
     pub deliveries: RefCell<Vec<(NodeIndex, Topic)>>,
     pub full_body_count: usize,
+    /// The delay of the packets from each of these nodes.
+    pub send_delays_ms: BTreeMap<usize, u64>,
+    /// Those packets with their senders, by their arrival times.
+    delayed_packets: RefCell<BTreeMap<UnixMs, Vec<(NodeIndex, Outgoing)>>>,
 }
 
 impl TestNetwork {
@@ -40,6 +44,8 @@ impl TestNetwork {
             is_delivered: Box::new(|_, _| true),
             deliveries: RefCell::default(),
             full_body_count: 0,
+            send_delays_ms: BTreeMap::new(),
+            delayed_packets: RefCell::default(),
         }
     }
 
@@ -66,7 +72,27 @@ impl TestNetwork {
     }
 
     pub fn deliver_packets(&self, sender: NodeIndex, packets: Vec<Outgoing>) {
-        let mut queue: VecDeque<_> = packets.into_iter().map(|packet| (sender, packet)).collect();
+        self.deliver_queue(self.send_packets(sender, packets));
+    }
+
+    /// Returns those of `packets` that arrive without a delay.
+    fn send_packets(
+        &self,
+        sender: NodeIndex,
+        packets: Vec<Outgoing>,
+    ) -> Vec<(NodeIndex, Outgoing)> {
+        let mut packets = Vec::from_iter(packets.into_iter().map(|packet| (sender, packet)));
+        if let Some(delay_ms) = self.send_delays_ms.get(&sender.to_usize())
+            && !packets.is_empty()
+        {
+            let mut delayed_packets = self.delayed_packets.borrow_mut();
+            delayed_packets.entry(self.now + delay_ms).or_default().append(&mut packets);
+        }
+        packets
+    }
+
+    fn deliver_queue(&self, packets: Vec<(NodeIndex, Outgoing)>) {
+        let mut queue = VecDeque::from(packets);
         while let Some((sender, Outgoing { recipients, packet })) = queue.pop_front() {
             for node in recipients {
                 if [sender, node].iter().any(|end| self.isolated_nodes.contains(&end.to_usize()))
@@ -80,7 +106,7 @@ impl TestNetwork {
                     queue.push_back((node, Outgoing { recipients, packet: packet.clone() }));
                 }
                 let answers = self.nodes[node.to_usize()].handle_packet(self.now, sender, &packet);
-                queue.extend(answers.into_iter().map(|answer| (node, answer)));
+                queue.extend(self.send_packets(node, answers));
             }
         }
     }
@@ -91,7 +117,13 @@ impl TestNetwork {
                 self.deliver_packets(node.index, node.take_packets());
             }
             let get_wakeup = |node: &TestNode| node.machine.borrow().get_next_wakeup();
-            self.now = self.nodes.iter().map(get_wakeup).fold(end_time, u64::min).max(self.now);
+            let arrival_time = self.delayed_packets.get_mut().keys().next().copied();
+            let wakeups = self.nodes.iter().map(get_wakeup).chain(arrival_time);
+            self.now = wakeups.fold(end_time, u64::min).max(self.now);
+            if let Some(time) = arrival_time.filter(|time| *time <= self.now) {
+                let packets = self.delayed_packets.get_mut().remove(&time);
+                self.deliver_queue(packets.unwrap());
+            }
             for node in self
                 .nodes
                 .iter()

@@ -81,13 +81,11 @@ fn admission_follows_the_slowest_member_without_oscillation() {
         let rates: [u64; 12] =
             [(); 12].map(|()| run_loaded_slot(&mut network, [origin_rate; 3]).iter().sum());
         let mean_rate = rates[3..].iter().sum::<u64>() / 9;
-        assert!((2 * CAPACITY / 3..=CAPACITY).contains(&mean_rate), "{rates:?}");
-        assert!(
-            rates[3..].iter().all(|rate| rate.abs_diff(mean_rate) <= mean_rate / 3),
-            "{rates:?}"
-        );
+        assert!(mean_rate >= 7 * CAPACITY / 10, "{rates:?}");
+        let is_stable = |rate: &u64| *rate <= CAPACITY && rate.abs_diff(mean_rate) <= mean_rate / 5;
+        assert!(rates[1..].iter().all(is_stable), "{rates:?}");
         limit_cores(&network, 3, 0);
-        (0..2).for_each(|_| _ = run_loaded_slot(&mut network, [OVERLOAD_RATE]));
+        run_loaded_slot(&mut network, [OVERLOAD_RATE]);
         assert_eq!(run_loaded_slot(&mut network, [OVERLOAD_RATE]), [OVERLOAD_RATE]);
     }
 }
@@ -123,7 +121,8 @@ fn a_member_below_the_floor_counts_as_faulty() {
     let mut network = create_network(4);
     limit_cores(&network, 3, 1);
     let rates = [(); 15].map(|()| run_loaded_slot(&mut network, [OVERLOAD_RATE])[0]);
-    assert!(rates[2] < 2 * BURST_RATE && rates[10..] == [OVERLOAD_RATE; 5], "{rates:?}");
+    assert!(rates[1..6].iter().all(|rate| (9_000..2 * BURST_RATE).contains(rate)), "{rates:?}");
+    assert!(rates[7] >= 9 * OVERLOAD_RATE / 10 && rates[8..] == [OVERLOAD_RATE; 7], "{rates:?}");
 }
 
 #[test]
@@ -164,4 +163,18 @@ fn an_origin_that_was_idle_follows_a_member_that_is_late_already() {
     (0..6).for_each(|_| _ = run_loaded_slot(&mut network, [OVERLOAD_RATE]));
     let rates = [(); 4].map(|()| run_loaded_slot(&mut network, [0, OVERLOAD_RATE])[1]);
     assert!(rates[3] < 4 * CORE_RATE, "{rates:?}");
+}
+
+#[test]
+fn a_distant_member_limits_admission_only_shortly_after_a_stall() {
+    for (initial_delay_ms, delay_ms) in [(550, 550), (950, 950), (0, 700)] {
+        let mut network = create_network(4);
+        let delays_ms = [initial_delay_ms, delay_ms + 1_000].into_iter().chain([delay_ms; 7]);
+        let rates = Vec::from_iter(delays_ms.map(|delay_ms| {
+            network.send_delays_ms.insert(3, delay_ms);
+            run_loaded_slot(&mut network, [OVERLOAD_RATE])[0]
+        }));
+        assert!(rates.iter().all(|rate| *rate >= BURST_RATE), "{delay_ms} ms: {rates:?}");
+        assert_eq!(rates[5..], [OVERLOAD_RATE; 4], "{delay_ms} ms: {rates:?}");
+    }
 }
