@@ -17,8 +17,6 @@ use slotfin_types::{
     Slot, Uplinks, hash_parts,
 };
 
-/// The limit of [`is_direct_network`].
-pub const MAX_DIRECT_NODES: usize = slotfin_types::NetworkScale::MAX_DIRECT_MEMBERS;
 /// The least numbers of relays in the network, and in each region.
 const MIN_RELAYS: usize = 8;
 const MIN_REGIONAL_RELAYS: usize = 2;
