@@ -8,4 +8,4 @@
 
 **Cost.** A due backlog can lose a quarter of one block to newer payments. A flood that reaches its last timely block, or holds such a transaction, can still delay new payments by a slot.
 
-**Test.** `a_backlog_of_dust_displaces_no_payment_from_an_honest_block` in the simulator, where three seeds had delayed 52 to 88 payments, and `a_due_flood_leaves_a_quarter_to_the_shares_until_it_is_urgent`. The fix has not run on processes.
+**Test.** `a_backlog_of_dust_displaces_no_payment_from_an_honest_block` in the simulator, where three seeds had delayed 52 to 88 payments, and `a_due_flood_leaves_a_quarter_to_the_shares_until_it_is_urgent`. [censor-check.md](censor-check.md) has the runs on processes.

@@ -4,8 +4,10 @@ use slotfin_mempool::{ClientId, PoolInput, Undecided};
 use slotfin_types::Payment;
 use slotfin_types::api::ErrorCode;
 
+use crate::blocks::omits_payments;
 use crate::fixture::{SLOT_MS, create_payment};
 use crate::intake::TestIntake;
+use crate::network::TestNetwork;
 
 #[test]
 fn a_payment_is_acknowledged_until_1_500_ms_before_its_expiry_slot_and_then_included() {
@@ -82,4 +84,35 @@ fn a_slow_clock_acknowledges_no_payment_whose_last_block_a_fast_clock_has_built(
 #[test]
 fn a_denial_for_a_near_expiry_leaves_no_other_payment_undecided() {
     assert_eq!(submit_at_slow_clock(SLOT_MS - 900, &[1, 15, 1, 15]), [false, true, false, true]);
+}
+
+/// Submits `count` payments to `origin` in batches of 100, and waits for their grants.
+fn submit_burst(network: &mut TestNetwork, origin: usize, count: u64, expiry_slot: u32) {
+    for _ in 0..count / 100 {
+        let (now, reference) = (network.now, network.now * 100);
+        let payments = (0..100).map(|index| create_payment(100 + index, 0, 1, reference + index));
+        network.nodes[origin]
+            .submit_payments(now, payments.map(|payment| Payment { expiry_slot, ..payment }));
+        network.advance_clock(now + 60);
+    }
+}
+
+/// The expiring payments of node 2 precede all others, and its later ones could fill the block.
+#[test]
+fn an_expiring_burst_leaves_the_shares_that_voters_require() {
+    for (node_count, expiring_count) in [(6, 300), (6, 500), (40, 500)] {
+        let mut network = TestNetwork::new(node_count, 1_000);
+        submit_burst(&mut network, 2, expiring_count, 1);
+        submit_burst(&mut network, 2, 700, 20);
+        let ids = Vec::from_iter(
+            (3..6).map(|node| network.submit_payment(node, create_payment(node as u64, 1, 5, 0))),
+        );
+        network.advance_clock(SLOT_MS);
+        let block = network.nodes[0].build_on_tip(1).0;
+        let case = format!("{expiring_count} expiring payments, {node_count} nodes");
+        assert!(!omits_payments(&mut network, &block), "{case}");
+        assert!(ids.iter().all(|id| block.ids.contains(id)), "{case}");
+        let expiring = block.block.payments.iter().filter(|payment| payment.expiry_slot == 1);
+        assert_eq!(expiring.count() as u64, expiring_count, "{case}");
+    }
 }

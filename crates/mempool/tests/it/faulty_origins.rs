@@ -7,6 +7,7 @@ use slotfin_mempool::wire::{
 };
 use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Payment, RelayTree, Slot};
 
+use crate::blocks::omits_payments;
 use crate::fixture::{BAD_SIGNATURE, SLOT_MS, TestChain, TestNode, create_payment};
 use crate::network::TestNetwork;
 
@@ -265,4 +266,33 @@ fn a_forged_batch_does_not_displace_an_observer_s_confirmed_one_after_a_restart(
     assert!(answers.iter().any(|answer| answer.recipients == [observer]));
     network.restart_node(1);
     assert_eq!(network.count_holders(&authentic.payments[0].compute_id(&chain_id)), 1);
+}
+
+/// Node 2 has a backlog of 300 payments. Node 0 sends expiring batches too late for a grant, and they
+/// take the half of the block in which voters expect that backlog.
+#[test]
+#[should_panic(expected = "voters accept an honest block")]
+fn known_issue_expiring_batches_of_a_faulty_origin_make_voters_reject_honest_blocks() {
+    for expiry_slot in [20, 2] {
+        let mut network = TestNetwork::new(10, 1_000);
+        let submit_hundred = |network: &mut TestNetwork, origin: usize| {
+            let now = network.now;
+            let payments = (0..100).map(|sender| create_payment(300 + sender, 0, 1, now));
+            network.nodes[origin].submit_payments(now, payments);
+            network.advance_clock(now + 60);
+        };
+        (0..13).for_each(|_| submit_hundred(&mut network, 2));
+        network.run_slot(3);
+        (3..10).for_each(|origin| submit_hundred(&mut network, origin));
+        network.advance_clock(2 * SLOT_MS - 1_000);
+        for index in 0..3 {
+            let payments = create_flood(index).map(|payment| Payment { expiry_slot, ..payment });
+            send_batch(&network, 1..10, &seal_batch(&network.chain, 0, index, payments));
+        }
+        network.advance_clock(2 * SLOT_MS);
+        let block = network.nodes[3].build_on_tip(2).0;
+        let is_rejected = omits_payments(&mut network, &block);
+        assert!(!is_rejected || expiry_slot == 2, "a distant expiry displaces the backlog");
+        assert!(!is_rejected, "voters accept an honest block");
+    }
 }

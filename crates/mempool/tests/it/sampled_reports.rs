@@ -38,6 +38,13 @@ fn the_omission_of_a_batch_that_a_quorum_holds_is_detected_also_beside_a_bare_qu
     assert!(detects_omission(28, 27, 3));
 }
 
+/// With three active origins, one batch exceeds the tolerated fraction.
+#[test]
+#[should_panic(expected = "a block may omit a batch that no quorum holds")]
+fn known_issue_a_quiet_network_rejects_a_block_for_a_batch_that_no_quorum_holds() {
+    assert!(!detects_omission(28, 25, 2), "a block may omit a batch that no quorum holds");
+}
+
 /// Node 0 acknowledges a payment just before slot 1. With `has_losing_proposal`, all nodes except
 /// node 1 resolve a proposal with it, which is not finalized. Returns whether node 1 proposes the
 /// payment in slot 2.
