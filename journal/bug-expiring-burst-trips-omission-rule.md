@@ -8,7 +8,7 @@
 
 **Cost.** Beside expiring batches, other due ones can lose a quarter of a block to the shares, as they already could without them.
 
-**Test.** `an_expiring_burst_leaves_the_shares_that_voters_require`, which fails without the fix.
+**Test.** `an_expiring_burst_leaves_the_shares_that_voters_require`, which fails without the fix. On the 6 real nodes, no verdict and no late payment remained.
 
 **Still open.**
 - A proposer of 0.2.0 has no such quarter. With an expiry two slots ahead, the three new voters of six rejected its block. That block was finalized in its slot, and nobody was demoted. No test.

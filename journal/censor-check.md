@@ -12,10 +12,14 @@
 |---|---|--:|--:|--:|--:|--:|
 | dust | old | 20.0 s | 2,917 | 4 | 0 | 64 |
 | dust | new (5cda8fcd) | 6.1 s | 60 | 1 | 60 | 0 |
+| dust | with d29f7958 | 5.9 s | 0 | 0 | 0 | 0 |
+| dust, seed 41, 30 slots | with d29f7958 | 5.8 s | 0 of 7,200 | 0 | 0 | 0 |
 | partial | old | 15.4 s | 558 | 5 | 0 | 33 |
 | partial | new (5cda8fcd) | 7.7 s | 124 | 1 | 0 | 0 |
+| partial | with d29f7958 | 8.4 s | 187 | 1 | 0 | 0 |
 
 - The new rule passed over all 15 blocks of dust. But their dust stayed in the pools, and after four censors in a row it was due and filled an honest block. The simulator showed that in 3 of 15 seeds of 12 nodes, and in none of those 3 once a quarter of the block goes to the origins' shares first.
+- With that change (d29f7958), a tester's three runs passed. Voters passed over 12, 9 and 8 blocks of censors, and none of an honest node.
 - The partial censor gains one slot, because the rule tolerates a small first omission. That is a cost: with at most a sixth of stake down, the old rule gave it none.
 
 **Tests.** `testing/simulator/tests/liveness/censors.rs`. With the old rule, the same scenarios delay 284 to 413 payments with dust, and by 2 or 3 slots without.
