@@ -41,6 +41,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [redundant-jobs](redundant-jobs.md): two provers for each job, and why that is off by default.
 - [planning-by-bytes](planning-by-bytes.md): plans, relay trees and timeouts on slow uplinks.
 - [slot-critical-path](slot-critical-path.md): the time of a slot outside proving: signing, broadcasts and verification.
+- [waits-at-a-cut](waits-at-a-cut.md): where the rounds of a large network wait after 30% of stake is cut off.
 - [load-failure-baselines](load-failure-baselines.md): reproducing the three load failures with flat aggregators.
 
 ## Payments, chain and storage
@@ -76,7 +77,12 @@ One entry for each design decision: the problem, the options with their figures,
 - [distributors](distributors.md): why the block after a cut was validated late, and who serves its missing batches.
 - [pool-thread-many-origins](pool-thread-many-origins.md): cheaper passes over thousands of tiny batches.
 - [relayed-batches](relayed-batches.md): the cost of seals, larger verification groups, and the shares of relays.
-- [false-omissions](false-omissions.md): voters that blamed an honest proposer after a cut.
+- [false-omissions](false-omissions.md): one rule for omitted payments that honest proposers seldom trip, and the rules that lost.
+- [lossy-relay-trees](lossy-relay-trees.md): what trees that lose batches cost, and each remedy's gain.
+- [overload-on-uneven-machines](overload-on-uneven-machines.md): admission that follows the slowest member, against a bound on its lag.
+- [lagging-nodes](lagging-nodes.md): where a slow node's core went, and why a certified block needs no signature checks.
+- [heavy-load-groups](heavy-load-groups.md): larger batches and groups of signatures under a heavy load.
+- [invalid-signature-search](invalid-signature-search.md): locating invalid signatures in a group.
 - [payment-cpu](payment-cpu.md): the CPU time of a batched payment, and why fat LTO was rejected.
 - [account-index-growth](account-index-growth.md): growing the index of accounts by shards, without a pause.
 - [history-encoding](history-encoding.md): account indexes in blocks, the intake log and snapshots.
@@ -157,6 +163,10 @@ One entry for each design decision: the problem, the options with their figures,
 - [review-watermarks-digests-datagrams](review-watermarks-digests-datagrams.md): a model's review of three mechanisms, and of changed tests.
 - [real-fleets](real-fleets.md): 256 real nodes through a cut, and two failed runs of 1,000.
 - [fleet-profile](fleet-profile.md): where real nodes of a large network spend their time, and 1,000 of them through a cut.
+- [limits-on-many-machines](limits-on-many-machines.md): where the time goes on 140 nodes under faults and at the national load, and what stands in the way.
+- [network-scale](network-scale.md): one value for a network's size, which tests can force.
+- [censor-check](censor-check.md): the rule on omissions against colluding censors on 40 processes.
+- [review-answers](review-answers.md): a model's review of the libraries' cross-check, the genesis route and the lock's duplicate.
 - [fault-tests-of-followers-and-archives](fault-tests-of-followers-and-archives.md): model-run tests with lying upstreams and archives; no wrong answer, but four ways to exhaust memory or time.
 - [address-records-under-faults](address-records-under-faults.md): two moved nodes healed after a minute, and a record with a wrong clock was never replaced.
 - [nondeterministic-tests](nondeterministic-tests.md): the causes of tests that failed now and then, with runs under freezes and slow fsyncs.

@@ -11,7 +11,7 @@ have their own index.
 - [A damaged account index aborted a node at each start, or was never rebuilt](bug-account-index-stops-node.md)
 - [A node acknowledged payments that could no longer reach a block](bug-acknowledgement-near-expiry.md)
 - [Acknowledgements had long tails above 32 nodes](bug-acknowledgement-tails-with-relays.md)
-- [Open: the network admits more than its slowest member verifies](bug-admission-outruns-slowest-member.md)
+- [The network admitted more than its slowest member verifies](bug-admission-outruns-slowest-member.md)
 - [The adversary of a node process did nothing after the first set change](bug-adversary-inert-after-change.md)
 - [Open: four earlier bounds of the aggregation, and fallbacks of very large sets](bug-aggregation-bounds.md)
 - [A stall of a minute fired no alert, and lanes did not count toward `max_accounts`](bug-alerts-are-late-or-blind.md)
@@ -38,6 +38,7 @@ have their own index.
 - [A browser showed a cached balance](bug-browser-caches-answers.md)
 - [In a browser, open waits blocked the page's payments](bug-browser-waits-block-payments.md)
 - [One burst got an honest observer restricted](bug-burst-restricts-observer.md)
+- [Caches served the blocks below a sync without headers](bug-cache-serves-unlinked-blocks.md)
 - [A node without a quorum handed the chain to a set that had none](bug-change-proposed-without-quorum.md)
 - [The black-box checker judged separate hosts by the client's clock](bug-checker-ignores-clock-offsets.md)
 - [A new checkout skipped a paid order, or never started, on pruned nodes](bug-checkout-on-pruned-nodes.md)
@@ -66,7 +67,7 @@ have their own index.
 - [A late crossed dial ended both sessions, and all name look-ups started at once](bug-crossed-dials.md)
 - [After a clock step, a valid statement cursor counted as one of another chain](bug-cursor-refused-after-clock-step.md)
 - [A cut-off process and its replacement signed conflicting votes](bug-cut-off-copy-signs-twice.md)
-- [Open: cut-off nodes demote an honest proposer for a day](bug-cut-off-node-demotes-proposer.md)
+- [Cut-off nodes demoted an honest proposer for a day](bug-cut-off-node-demotes-proposer.md)
 - [A node that was just cut off gave a final refusal for a funded payment](bug-cut-off-node-refuses-funded-payment.md)
 - [A node on a damaged copy reported its history as complete](bug-damaged-copy-reports-complete-history.md)
 - [Damage to both newest copies of the lock was a rollback without the flag](bug-damaged-lock-copies-roll-back.md)
@@ -84,9 +85,11 @@ have their own index.
 - [A dropped directory lock stayed held by a child process](bug-directory-lock-inherited.md)
 - [The disk alert ignored a linked volume](bug-disk-alert-ignores-linked-volume.md)
 - [Stalled disk reads blocked every HTTP thread](bug-disk-reads-on-http-threads.md)
+- [One stall of a distant member limited admission for good](bug-distant-member-closes-window.md)
 - [A double vote after a key rotation left no evidence](bug-double-vote-after-rotation.md)
 - [A valid draft was refused: after a key's replacement, and in its last 15 slots](bug-draft-refused-although-valid.md)
 - [One dropped batch closed its entry node](bug-dropped-batch-closes-entry-node.md)
+- [The rejected dust of censors displaced payments from an honest block](bug-dust-displaces-payments.md)
 - [A wallet with a balance of 1 filled the pool's memory](bug-dust-flood-fills-pool-memory.md)
 - [A dust flood can block payments to new accounts](bug-dust-uses-account-reserve.md)
 - [Open: one dust wallet prevents signer changes and first lanes](bug-dust-wallet-blocks-signer-changes.md)
@@ -106,6 +109,7 @@ have their own index.
 - [Partly open: a faulty member can use up all free accounts](bug-faulty-member-exhausts-accounts.md)
 - [A retry of a finalized payment got 429](bug-finalized-retry-refused.md)
 - [A first backup was "verified" although no state could be rebuilt from it](bug-first-backup-without-state.md)
+- [One flooding client got other clients' payments refused](bug-flood-shortens-other-clients-timeout.md)
 - [A flooding member delayed honest payments](bug-flooding-member-delays-payments.md)
 - [A follower deadlocks at the first proof of a new epoch](bug-follower-deadlocks-at-new-epoch.md)
 - [A follower moved between nodes for ever if each was slow to start a block](bug-follower-loops-on-slow-block.md)
@@ -164,6 +168,7 @@ have their own index.
 - [Open: a liar keeps a node out of the next epoch](bug-liar-delays-handover.md)
 - [Liars could block a certificate with valid proofs](bug-liars-block-certificate.md)
 - [Liars can steer a ranking and evade a demotion](bug-liars-delay-aggregation.md)
+- [One node could make a library's caller pay twice beside an honest node](bug-libraries-believe-one-node.md)
 - [Light HTTP/2 clients were reset](bug-light-http2-clients-reset.md)
 - [One answer of 15 MiB aborted a follower with a capped address space](bug-lists-without-maximum-length.md)
 - [`timeoutMs: Infinity` ended TypeScript's `writeLane` at once](bug-long-timeout-ends-at-once.md)
@@ -204,9 +209,10 @@ have their own index.
 - [A corrupt, obsolete `pending.change` failed every backup](bug-obsolete-pending-change-fails-backups.md)
 - [Limit: a file that is missing from a backup of commit 6266c6c goes unnoticed](bug-old-backup-lacks-manifest.md)
 - [Old batches filled a member's slow downlink (partly fixed)](bug-old-batches-fill-downlink.md)
-- [Open: beside a bare quorum, a proposer can omit half of the payments](bug-omissions-beside-bare-quorum.md)
+- [A proposer could omit half of the payments, or all of them behind dust](bug-omissions-beside-bare-quorum.md)
 - [One lying node decided a command's result although an honest node was listed](bug-one-node-decides-beside-honest-one.md)
 - [One pending payment made a whole request undecided](bug-one-payment-makes-request-undecided.md)
+- [A command's only node could make two equal commands pay three times](bug-only-node-causes-third-payment.md)
 - [A short outage discarded a whole state download](bug-outage-discards-state-download.md)
 - [Acknowledged payments expire during an outage](bug-outage-outlasts-expiry.md)
 - [`accept-checkpoint` took an outdated checkpoint beside a peer that had finalized more](bug-outdated-checkpoint-accepted.md)
@@ -232,7 +238,7 @@ have their own index.
 - [With host names in a private range, a moved node stayed in `data_loss`](bug-private-host-names-are-not-dialed.md)
 - [Open: at a round trip of 400 ms, a lowered estimate needs minutes to recover](bug-probes-shorter-than-round-trip.md)
 - [Large proposals prolonged a stall](bug-proposal-overload.md)
-- [Open: losing proposals suppress the reports of acknowledged batches](bug-proposals-suppress-reports.md)
+- [Losing proposals suppressed the reports of acknowledged batches](bug-proposals-suppress-reports.md)
 - [The proxy answered with an empty 200](bug-proxy-empty-200.md)
 - [The proxy passed a truncated block on as complete](bug-proxy-hides-truncated-block.md)
 - [One client of the proxy ended all other clients' waits](bug-proxy-shared-connection-closed.md)
@@ -263,6 +269,7 @@ have their own index.
 - [Removed nodes counted in the proof of a supersession](bug-removed-indexes-in-supersession.md)
 - [A removed node that stayed an observer acknowledged nothing](bug-removed-node-as-observer.md)
 - [A network that had shrunk kept the pool's rules for large networks](bug-removed-nodes-count-as-members.md)
+- [A small network that has replaced many nodes stops excluding withholders](bug-removed-nodes-count-as-size.md)
 - [Acknowledged payments were lost after a replaced change](bug-replaced-joiner-loses-payments.md)
 - [A replaced process and a wiped node reversed finalized payments](bug-replaced-process-counts-as-intact.md)
 - [A replaced process got its replacement refused](bug-replaced-process-displaces-replacement.md)
@@ -291,6 +298,7 @@ have their own index.
 - [A running node never repaired a corrupt key table while accounts were being created](bug-scrub-never-wraps.md)
 - [The scrub skipped payment indexes and proofs](bug-scrub-skips-indexes-and-proofs.md)
 - [A second change disconnected the first one's removed node](bug-second-change-disconnects-leaver.md)
+- [A client's second URL could turn a decline into a success](bug-second-url-fakes-success.md)
 - [A session outlived its data connections](bug-session-without-data-connections.md)
 - [SIGTERM closed requests without an answer](bug-sigterm-cuts-requests.md)
 - [A silent data connection was replaced after up to 31 s](bug-silent-data-connection.md)
@@ -300,6 +308,7 @@ have their own index.
 - [Nodes on slow uplinks catch up late (partly open)](bug-slow-catch-up.md)
 - [When fsyncs slowed down to 2 s, finality fell 6 to 9 slots behind](bug-slow-fsync-onset-stalls-finality.md)
 - [Slow fsyncs froze finality while the head advanced](bug-slow-fsyncs-freeze-finality.md)
+- [Refusals in an overload took up to 2.5 s](bug-slow-refusals-in-overload.md)
 - [A slow upstream with an old state held a follower beside a good one](bug-slow-stale-upstream-holds-follower.md)
 - [Five small faults of the wallet commands](bug-small-faults-of-wallet-commands.md)
 - [A slow, unmeasured node filled its sockets](bug-socket-backlog.md)
@@ -324,6 +333,7 @@ have their own index.
 - [The stop check ignored an accepted change](bug-stop-check-ignores-accepted-change.md)
 - [A node that was shutting down counted for a peer's stop check](bug-stopping-node-counts-for-stop-check.md)
 - [A superseded process returned without a flag](bug-superseded-process-restarts.md)
+- [A sync waited over a slot for batches that it did not request](bug-sync-waits-for-unrequested-batches.md)
 - [A full terminal block dropped a payment in its expiry slot](bug-terminal-block-drops-payment.md)
 - [Skew below 1 s halted the chain](bug-tolerated-skew-halts-chain.md)
 - [A finalized top-up was refused as `insufficient_funds` at another node](bug-top-up-refused-at-another-node.md)
@@ -353,6 +363,7 @@ have their own index.
 - [A withdrawn joiner's answers counted for the next node at its index](bug-withdrawn-joiner-answers.md)
 - [A large host kept delegating its votes to withholders](bug-withheld-leaves.md)
 - [Open: a faulty node can force rounds onto their fallbacks](bug-withholder-keeps-its-duties.md)
+- [In a large network, withholders kept their leaves, relays and turns](bug-withholders-keep-leaves-and-relays.md)
 - [`writeLane` paid a draft's rows, and confirmed the caller's](bug-writer-confirms-other-rows-than-draft.md)
 - [A wrong accounts file did not stop a node that had a snapshot](bug-wrong-accounts-file-accepted.md)
 - [One start with a wrong key file flags an intact directory](bug-wrong-key-file-flags-directory.md)
