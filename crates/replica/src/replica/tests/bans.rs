@@ -167,9 +167,10 @@ fn a_node_that_is_short_of_cpu_time_demotes_no_proposer() {
     assert!(!is_demoted_after_slot(contest_slot_at(harness, &[0]), 0));
 }
 
+/// In a later step, nodes that have demoted the proposer name its block too, to end a split.
 #[test]
-fn a_demotion_ends_if_a_quorum_names_the_block_before_the_time_of_last_resort() {
-    for (offset_ms, is_demoted) in [(100, false), (1_600, true)] {
+fn a_demotion_ends_if_a_quorum_names_the_block_first_and_before_the_time_of_last_resort() {
+    for (offset_ms, step_index, is_demoted) in [(100, 0, false), (1_600, 0, true), (100, 2, true)] {
         let mut harness = Harness::new(3);
         let (membership, ranking) =
             (harness.replica.context.membership().clone(), harness.ranking.clone());
@@ -180,7 +181,12 @@ fn a_demotion_ends_if_a_quorum_names_the_block_before_the_time_of_last_resort() 
         let header = signed.proposal.header;
         harness.pass_verified_proposal(signed);
         harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(header)));
-        pass_pre_votes(&mut harness, &[0, 1, 2], vec![header.compute_root()]);
-        assert_eq!(harness.replica.reputation.is_demoted(ranking[0]), is_demoted, "{offset_ms}");
+        for rank in 0..3 {
+            let mut roots = vec![Hash([rank as u8; 32]); step_index];
+            roots.push(header.compute_root());
+            pass_pre_votes(&mut harness, &[rank], roots);
+        }
+        let case = format!("{offset_ms} ms, step {step_index}");
+        assert_eq!(harness.replica.reputation.is_demoted(ranking[0]), is_demoted, "{case}");
     }
 }
