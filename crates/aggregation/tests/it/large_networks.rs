@@ -212,3 +212,21 @@ fn one_vote_ends_the_absence_of_a_host_that_the_plan_omits() {
     cluster.run_until(5, 0);
     assert!(cluster.nodes.iter().all(|node| node.aggregator.get_absent_hosts().is_empty()));
 }
+
+/// On two cores, release 0.2.0 derives the same plans without their second provers.
+#[test]
+fn hosts_with_and_without_second_provers_finalize_together() {
+    let [uniform, mixed] = [false, true].map(|is_mixed| {
+        let mut cluster = make_cluster_without_second_provers(200);
+        if is_mixed {
+            let new_nodes = make_cluster(4_096, 200).nodes.into_iter().enumerate().step_by(2);
+            new_nodes.for_each(|(index, node)| cluster.nodes[index] = node);
+        }
+        cluster.hop_ms = 60;
+        cluster.run_until(4, 0);
+        assert!(cluster.nodes.iter().all(|node| node.blamed_peers.is_empty()));
+        cluster.get_worst_quorum(Slot(3).to_confirm_round())
+    });
+    assert!(mixed.time_ms <= uniform.time_ms + 100, "{uniform:?} {mixed:?}");
+    assert_eq!(mixed.min_depth, uniform.min_depth);
+}
