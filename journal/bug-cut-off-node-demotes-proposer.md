@@ -4,7 +4,7 @@
 
 **Cause.** `detect_split_if_due` took this node's lack of a certificate for a slot that ended late. A cut-off node still receives the majority's pre-votes, so the slot looks contested, and it cannot pull the certificate. It blamed the best proposal that it had, which the majority never received. In a bare quorum, a few such nodes then delay each slot of that proposer until 1,600 ms.
 
-**Fix.** At a split, a node probes its peers. It demotes only once a quorum has answered, and not if over a third of stake reports that slot's lock, or if its own prover runs at 150% of the modelled time or more. Liars gain nothing from silence, because the honest nodes are a quorum. A demotion also ends when a quorum pre-votes for a block of that proposer before the time of last resort: over a third of stake is then honest and has not demoted it.
+**Fix.** At a split, a node probes its peers. It demotes only once a quorum has answered, and not if over a third of stake reports that slot's lock, or if its own prover runs at 150% of the modelled time or more. Liars gain nothing from silence, because the honest nodes are a quorum. A demotion also ends when a quorum pre-votes for a block of that proposer [in step 0](bug-later-step-lifts-demotion.md), before the time of last resort: over a third of stake is then honest and has not demoted it.
 
 Routine probes would not do, because a large network sends them only every 6 to 10 s. A shorter first demotion would give each liar a second split.
 

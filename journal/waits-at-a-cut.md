@@ -26,7 +26,7 @@ On [1,000 real nodes](fleet-profile.md#1000-nodes-with-five-load-generators), th
 
 The last two rows are of prototypes. We first left out the deferred probes as unimportant, and the cut's slot lost most of its gain. They cost a cut-off node up to 3 s more before it refuses payments.
 
-**Compatibility.** No message, plan id or rule of consensus changes. While releases are mixed, a second prover gets only some inputs, which can cost broadcasts but no vote. No mixed network of that size was run.
+**Compatibility.** No message, plan id or rule of consensus changes. While releases are mixed, a second prover gets only some inputs, which can cost broadcasts but no vote. [A simulated mixed network](review-aggregation.md#the-upgrade) finalizes up to 70 ms later.
 
 ## Prediction for 1,000 real nodes
 
