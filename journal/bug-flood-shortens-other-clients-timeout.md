@@ -2,7 +2,15 @@
 
 **Found by** a tester (a model), in a review of the [shorter timeout in overload](bug-slow-refusals-in-overload.md). No release has the bug.
 
-Four real nodes with uplinks of 20 Mbit/s got 14,000 payments a second from one client, almost all at one node. Another client sent single payments to all four. 31 of its 336 were refused, against 8 of 337 at dd5efdf8 (one run each, on busy cores). In virtual time, a node with one busy core refused 80 of 147.
+In virtual time, a node with one busy core and one flooding client refused 80 of another client's 147 single payments. With the fix it refuses none.
+
+Four real nodes with uplinks of 20 Mbit/s got 14,000 payments a second from one client, almost all at one node. Another client sent about 330 single payments to all four. The runs shared two busy cores, and their ranges overlap, so they prove neither the bug nor the fix.
+
+| Version | Single payments refused |
+|---|--:|
+| dd5efdf8 | 8, 20, 3 |
+| With the shorter timeout | 31, 72, 11 |
+| With the fix | 0, 25 (and 3 undecided), 23 |
 
 **Cause.** The fair queue serves a small client first, but only when the window or the signature budget next opens. After a large request, that can take over 100 ms. The timeout of 50 ms applied to every request, and the reserve kept the newest ones, which were the flood's.
 

@@ -80,6 +80,6 @@ The slow node's own clients get 429 or 504, and see finality about a slot late. 
 | This change | 16, 16, 15 | 8, 10, 9 |
 | Only tried: also no batches for a peer whose lock is over 3 slots behind | 15 | 7 |
 
-The second row is worse, and the cause was not found. Its syncs took as long as the first row's, and it then lost more slots to split votes, in which no rule above applies. In all rows the node needed state differences of 7 to 10 MB, which are 8 to 12 s of its link. Without new batches, a difference of 1.8 MB still took 21 s, so something else fills the link too: probably proofs, abandoned bodies and the senders' socket buffers.
+The second row is worse, but [a later comparison](review-overload.md#a-slow-downlink) found no difference. Its syncs took as long as the first row's, and it then lost more slots to split votes, in which no rule above applies. In all rows the node needed state differences of 7 to 10 MB, which are 8 to 12 s of its link. Without new batches, a difference of 1.8 MB still took 21 s, so something else fills the link too: probably proofs, abandoned bodies and the senders' socket buffers.
 
 **Tests.** `only_a_certificate_replaces_the_signature_checks_of_a_fetched_body` and `a_node_with_a_backlog_downloads_a_certified_block_instead_of_verifying_its_batches` in `slotfin-chain`, `checks_are_limited_while_the_chain_catches_up` in `slotfin-mempool`, and `a_backlog_lowers_the_priority_of_clients_and_keeps_that_of_batches` in `slotfin-node`. The window of requests has no test.
