@@ -10,6 +10,6 @@
 
 **Test.** `an_expiring_burst_leaves_the_shares_that_voters_require`, which fails without the fix. On the 6 real nodes, no verdict and no late payment remained.
 
-**Still open.**
-- A proposer of 0.2.0 has no such quarter. With an expiry two slots ahead, the three new voters of six rejected its block. That block was finalized in its slot, and nobody was demoted. No test.
-- A faulty origin can send expiring batches that nobody grants. They precede the oldest batches, because a quorum may have granted what the proposer denied, and voters then miss an old backlog in the block: `known_issue_expiring_batches_of_a_faulty_origin_make_voters_reject_honest_blocks`. It has not run on processes. Either remedy that we know costs a promise: an acknowledged payment could expire, or a censor could hide behind such batches.
+**Still open.** A proposer of 0.2.0 has no such quarter. With an expiry two slots ahead, the three new voters of six rejected its block. That block was finalized in its slot, and nobody was demoted. No test.
+
+Expiring batches that nobody grants are [a separate bug](bug-faulty-origin-displaces-required-backlog.md).

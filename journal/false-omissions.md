@@ -28,7 +28,7 @@ No estimate of the holders makes a proposer hold every batch, so some tolerance 
 
 1. **Noise is new.** A proposer lacks a batch only until its repair. A block may therefore omit an eighth of the payments that are expected for the first time, and none that were expected a slot earlier.
 2. **A flood has only its origins' stake.** The eighth is a mean over the origins by stake. A third of stake that floods raises the tolerance for the others to 19%.
-3. **An honest full block has a structure,** whatever its proposer holds: due batches and half by stake, then the oldest. A voter requires what follows from that for a quarter of the block.
+3. **An honest full block has a structure,** whatever its proposer holds: due batches and half by stake, then the oldest. A voter requires the shares of a quarter of the block. It [cannot rely on the oldest](bug-faulty-origin-displaces-required-backlog.md).
 
 **Late proposers.** On 140 real nodes, beside faulty relays and withholders, no voter passed over a block. With loss, pauses and a cut, four honest blocks were passed over, with median fractions of 0.13, 0.17, 0.37 and 0.99. The first split the vote, and its proposer was demoted. Those proposers were behind, and so presumably lacked the latest batches of all origins. A batch now counts in proportion to the time for which it has been expected, up to half a slot. That squares the fraction of a late proposer, and leaves 70% of that of a censor that omits whole origins. A tolerance of a quarter would instead have doubled what such a censor may omit. A proposer that is over about 1.2 s behind is still passed over, as it should be: its block would delay a third of the payments. In one simulation of five pauses of 28% of 140 nodes, the verdicts against honest blocks fell from 196 to none, with a largest fraction of 0.08. That run also had direct broadcasts, and a worse p99: 7.7 s against 7.3.
 
@@ -39,7 +39,7 @@ No estimate of the holders makes a proposer hold every batch, so some tolerance 
 | The voter runs its own selection on the expected batches | The proposer has newer batches, which take the shares that the voter sees unused. |
 | Weigh each poll by the reachable stake | Six of six reporters hold a batch of 89% of the nodes in half of the polls, and relays that drop packets make nobody unreachable. |
 
-**What a censor can still do.** It can delay by one slot about a sixth of the new payments, or those of the last two seconds. With half a block of dust, it can also delay an origin's payments beyond its share by one slot. If its dust has itself waited a slot, which needs a full or faulty block before, it can delay payments within the share by two slots, and the others until an honest proposer. A real flood does the same.
+**What a censor can still do.** It can delay by one slot about a sixth of the new payments, or those of the last two seconds. With half a block of dust, it can also delay an origin's payments beyond its share until an honest proposer. If its dust has itself waited a slot, which needs a full or faulty block before, it can delay payments within the share by two slots. A real flood does the same.
 
 **CPU time.** A voter looked up every expected payment of a block under half of its limit, and none of a larger one. It now looks up one secretly drawn payment of each batch, and all of the old batches that the block must hold.
 

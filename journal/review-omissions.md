@@ -2,7 +2,7 @@
 
 By a tester (a model).
 
-**Found.** [A burst with a near expiry](bug-expiring-burst-trips-omission-rule.md) made voters reject honest blocks. It is fixed for clients, and open for faulty origins and for proposers of 0.2.0.
+**Found.** [A burst with a near expiry](bug-expiring-burst-trips-omission-rule.md) made voters reject honest blocks. It is fixed for clients and [for faulty origins](bug-faulty-origin-displaces-required-backlog.md), and open for proposers of 0.2.0.
 
 | Tried | Result |
 |---|---|

@@ -17,8 +17,9 @@ const TOLERATED_FRACTION: f64 = 1.0 / 8.0;
 /// A batch counts in proportion to its age, up to this fraction of a slot. A proposer on a lossy link, or
 /// just after a pause, lacks the latest batches of all origins.
 const FULL_WEIGHT_AGE: f64 = 0.5;
-/// Half of a full block is shared by stake, and the rest goes to the oldest batches. A voter relies on
-/// this fraction of the block for each, because due batches precede both.
+/// Half of a full block is shared by stake. A voter relies on this fraction of the block, because due
+/// batches precede the shares. It does not rely on the half for the oldest batches: a faulty origin can
+/// fill that with batches that expire, or that reached the proposer first and never reach a quorum.
 const GUARANTEED_BLOCK_DIVISOR: usize = 4;
 
 /// A batch of the voter's pool.
@@ -107,10 +108,8 @@ impl Omissions {
             let origin_count = counts.included_count + counts.omitted_count + batch.payments.len();
             let is_within_share =
                 origin_count as f64 <= batch.owner.get_share(membership) * guaranteed_count as f64;
-            let is_guaranteed = match has_backlog {
-                true => is_within_share && batch.has_grant && batch.has_missed_slots(2),
-                false => is_within_share || batch.has_missed_slots(1),
-            };
+            let is_guaranteed =
+                is_within_share && (!has_backlog || batch.has_grant && batch.has_missed_slots(2));
             let max_unit_size = free_count.max(if is_guaranteed { guaranteed_count } else { 0 });
             if batch.has_missed_slots(1) {
                 omissions.is_repeated |= max_unit_size > 0

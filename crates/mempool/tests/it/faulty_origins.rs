@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use slotfin_ledger::prepare_payments;
 use slotfin_mempool::wire::{
     BatchMessage, BatchRange, BatchStream, ControlMessage, OBSERVER_ORIGIN, Report, ReportedRange,
 };
@@ -268,19 +269,20 @@ fn a_forged_batch_does_not_displace_an_observer_s_confirmed_one_after_a_restart(
     assert_eq!(network.count_holders(&authentic.payments[0].compute_id(&chain_id)), 1);
 }
 
+/// Submits 100 payments to `origin`, and waits until they are broadcast.
+fn submit_hundred(network: &mut TestNetwork, origin: usize) {
+    let now = network.now;
+    let payments = (0..100).map(|sender| create_payment(300 + sender, 0, 1, now));
+    network.nodes[origin].submit_payments(now, payments);
+    network.advance_clock(now + 60);
+}
+
 /// Node 2 has a backlog of 300 payments. Node 0 sends expiring batches too late for a grant, and they
-/// take the half of the block in which voters expect that backlog.
+/// take the half of the block that otherwise goes to that backlog.
 #[test]
-#[should_panic(expected = "voters accept an honest block")]
-fn known_issue_expiring_batches_of_a_faulty_origin_make_voters_reject_honest_blocks() {
+fn voters_accept_a_block_whose_backlog_is_displaced_by_expiring_batches() {
     for expiry_slot in [20, 2] {
         let mut network = TestNetwork::new(10, 1_000);
-        let submit_hundred = |network: &mut TestNetwork, origin: usize| {
-            let now = network.now;
-            let payments = (0..100).map(|sender| create_payment(300 + sender, 0, 1, now));
-            network.nodes[origin].submit_payments(now, payments);
-            network.advance_clock(now + 60);
-        };
         (0..13).for_each(|_| submit_hundred(&mut network, 2));
         network.run_slot(3);
         (3..10).for_each(|origin| submit_hundred(&mut network, origin));
@@ -294,5 +296,57 @@ fn known_issue_expiring_batches_of_a_faulty_origin_make_voters_reject_honest_blo
         let is_rejected = omits_payments(&mut network, &block);
         assert!(!is_rejected || expiry_slot == 2, "a distant expiry displaces the backlog");
         assert!(!is_rejected, "voters accept an honest block");
+    }
+}
+
+/// Node 0's batches reach six of ten nodes before node 2's backlog does. Their false seals prevent a
+/// repair, so they are the proposer's oldest batches, and no voter expects them.
+#[test]
+fn voters_accept_a_block_whose_backlog_is_displaced_by_older_batches_without_a_quorum() {
+    let mut network = TestNetwork::new(10, 1_000);
+    for index in 0..3 {
+        let payments = create_flood(index).map(|payment| Payment { expiry_slot: 20, ..payment });
+        let mut batch = seal_batch(&network.chain, 0, index, payments);
+        batch.seal.signature[0] ^= 1;
+        send_batch(&network, 4..10, &batch);
+    }
+    (0..13).for_each(|_| submit_hundred(&mut network, 2));
+    network.run_slot(3);
+    (3..10).for_each(|origin| submit_hundred(&mut network, origin));
+    network.advance_clock(2 * SLOT_MS);
+    let proposal = network.nodes[4].build_on_tip(2);
+    network.import_proposal(1, &proposal);
+    let voter = &network.nodes[1];
+    assert!(!voter.port.omits_payments(network.now, &voter.ledger, &proposal.0));
+}
+
+/// Node 0 proposes its own expiring batches in slot 2, and omits a payment that has missed slot 1.
+#[test]
+fn expiring_batches_excuse_no_omission_within_a_share() {
+    for is_omitted in [false, true] {
+        let (mut network, payment) = (TestNetwork::new(10, 1_000), create_payment(999, 1, 5, 0));
+        let mut proposer = network.chain.start_node(0, 1);
+        network.submit_payment(2, payment);
+        network.advance_clock(SLOT_MS);
+        let empty = proposer.build_on_tip(1);
+        proposer.finalize_block(&empty.0);
+        network.import_proposal(1, &empty);
+        network.nodes[1].finalize_block(&empty.0);
+        network.advance_clock(2 * SLOT_MS - 1_000);
+        let mut payments = Vec::from_iter((!is_omitted).then_some(payment));
+        for index in 0..3 {
+            let flood = create_flood(index).map(|payment| Payment { expiry_slot: 2, ..payment });
+            let batch = seal_batch(&network.chain, 0, index, flood);
+            send_batch(&network, 1..10, &batch);
+            payments.extend(batch.payments.iter().copied());
+        }
+        network.advance_clock(2 * SLOT_MS);
+        let (state, parent_root) = (proposer.ledger.get_reader(), proposer.get_tip_root());
+        let prepared = prepare_payments(&network.chain.spec.chain_id, &state, &payments);
+        let (block, _) = (proposer.ledger)
+            .build_block(Slot(2), NodeIndex(0), parent_root, 1_000, |_| vec![&prepared])
+            .unwrap();
+        assert_eq!(block.ids.len(), payments.len());
+        assert_eq!(omits_payments(&mut network, &block), is_omitted);
     }
 }
