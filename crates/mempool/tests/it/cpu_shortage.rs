@@ -1,10 +1,10 @@
 //! Signature checks yield to the prover and the verifiers.
 
 use slotfin_mempool::wire::BatchStream;
-use slotfin_mempool::{BlockEvent, ClientId, CoreUsage, Overload, PoolInput};
+use slotfin_mempool::{BlockEvent, ClientId, CoreUsage, Overload, PoolInput, PoolOutput, PoolTime};
 use slotfin_types::{NodeIndex, Slot};
 
-use crate::fixture::create_payment;
+use crate::fixture::{TestChain, create_payment};
 use crate::intake::TestIntake;
 use crate::network::TestNetwork;
 
@@ -88,4 +88,30 @@ fn late_confirmations_close_the_send_window_only_at_a_node_that_lacks_the_cpu() 
         let answer = test.send_request([create_payment(0, 2, 1, 1)]).0;
         assert_eq!(answer == Ok(vec![Err(Overload::Replication.into())]), consensus_count == 1);
     }
+}
+
+/// Whether node 0 reports a backlog after node 1 has sent `packet_count` copies of one batch, while
+/// consensus uses both of its cores.
+fn has_backlog_after_copies(packet_count: usize) -> bool {
+    let chain = TestChain::new(4, 1_000, 262_144);
+    let (mut pool, time) = (chain.start_node(0, 0).machine.into_inner(), PoolTime::from_clock(0));
+    pool.run_inline(time, PoolInput::CoreUsage(CoreUsage { core_count: 2, consensus_count: 2 }));
+    let payments = (0..500).map(|sender| create_payment(sender, 1, 1, 0)).collect();
+    let packet = BatchStream::new(chain.spec.chain_id, NodeIndex(1), 0)
+        .seal_batch(&chain.get_keys(1), payments)
+        .to_packet(Slot(0));
+    let outputs = Vec::from_iter(
+        (0..packet_count)
+            .flat_map(|_| pool.run_inline(time, PoolInput::Packet(NodeIndex(1), packet.clone()))),
+    );
+    assert_eq!(pool.get_view().get_stats().pending_payments, 500);
+    outputs.iter().any(|output| matches!(output, PoolOutput::VerificationBacklog(true)))
+}
+
+/// A backlog lowers the priority of clients, and makes the node drop the batches of honest members.
+#[test]
+#[should_panic(expected = "the copies of one member's batch count as a backlog")]
+fn known_issue_one_flooding_member_causes_no_verification_backlog() {
+    assert!(!has_backlog_after_copies(1), "a single batch counts as a backlog");
+    assert!(!has_backlog_after_copies(140), "the copies of one member's batch count as a backlog");
 }

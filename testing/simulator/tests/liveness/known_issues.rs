@@ -89,3 +89,9 @@ fn known_issue_a_large_network_finalizes_a_burst_on_slow_uplinks_beside_a_faulty
     let options = Options::default();
     check_file("burst-beside-faulty-relay", NODE_OR_PAYMENT, &options, remove_uplink_limits);
 }
+
+#[test]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
+fn known_issue_finality_continues_after_restores_leave_a_slow_quorum() {
+    check_file("restores-leave-slow-quorum", NODE, &Options::default(), remove_uplink_limits);
+}
