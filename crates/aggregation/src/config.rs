@@ -9,7 +9,7 @@ use slotfin_types::Pacing;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BackupPolicy {
-    /// As `Redundant` on at least 128 nodes that verify on two cores, if the votes and proofs then take
+    /// As `Redundant` on at least 128 nodes that verify on four cores, if the votes and proofs then take
     /// at most a twentieth of the typical link. Otherwise as `OnSuspicion`.
     #[default]
     Automatic,
@@ -21,7 +21,7 @@ pub enum BackupPolicy {
     /// `journal/aggregation-alternatives.md`.
     Parallel,
     /// Always, and for leaves too, if each job finds a prover without one; otherwise on suspicion.
-    /// The backup of a top job broadcasts only what the planned prover has not. On 1,000 nodes, this
+    /// The backup of a top job broadcasts only what the planned prover has not. On 1,000 nodes of four cores, this
     /// finalizes the slots of a cut up to 800 ms sooner. It can double the proof bytes, so it is off on
     /// smaller networks, machines and links; turn it on there if a cut matters more than a healthy
     /// slot. See `journal/redundant-jobs.md`.

@@ -6,8 +6,8 @@ use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Roster, Uplinks, hash_parts}
 
 use crate::{BackupPolicy, Plan, Plans};
 
-/// On fewer cores, a second prover's job delays its own verification and its vote.
-const MIN_AUTOMATIC_CORE_COUNT: u8 = 2;
+/// On fewer cores, the second copies compete with the verifiers.
+const MIN_AUTOMATIC_CORE_COUNT: u8 = 4;
 /// Beyond this share of the typical link, the second copies delay the first.
 const MAX_AUTOMATIC_UPLOAD_PERCENT: usize = 5;
 

@@ -18,6 +18,11 @@ fn make_cluster_without_second_provers(node_count: usize) -> Cluster {
     Cluster::new(make_even_spec(4_096, node_count), &config)
 }
 
+fn make_cluster_with_second_provers(node_count: usize) -> Cluster {
+    let config = AggregationConfig { backups: BackupPolicy::Redundant, ..Default::default() };
+    Cluster::new(make_even_spec(4_096, node_count), &config)
+}
+
 fn list_announcements(cluster: &Cluster) -> Vec<Announcement> {
     let decode_packet = |packet| match Message::from_packet(packet, 4_096)? {
         Message::Announce(announcement) => Some(announcement),
@@ -116,7 +121,7 @@ fn count_broadcast_proofs(cluster: &Cluster, round: Round) -> usize {
 #[test]
 fn second_provers_broadcast_only_the_proofs_of_silent_mergers() {
     let [healthy, faulty] = [false, true].map(|is_silent| {
-        let mut cluster = make_cluster(4_096, 200);
+        let mut cluster = make_cluster_with_second_provers(200);
         cluster.run_until(1, 50);
         let mergers = list_mergers(&cluster);
         for index in &mergers {
@@ -213,13 +218,14 @@ fn one_vote_ends_the_absence_of_a_host_that_the_plan_omits() {
     assert!(cluster.nodes.iter().all(|node| node.aggregator.get_absent_hosts().is_empty()));
 }
 
-/// On two cores, release 0.2.0 derives the same plans without their second provers.
+/// Nodes that differ in `backups` derive the same plans, apart from their second provers.
 #[test]
 fn hosts_with_and_without_second_provers_finalize_together() {
     let [uniform, mixed] = [false, true].map(|is_mixed| {
         let mut cluster = make_cluster_without_second_provers(200);
         if is_mixed {
-            let new_nodes = make_cluster(4_096, 200).nodes.into_iter().enumerate().step_by(2);
+            let new_nodes =
+                make_cluster_with_second_provers(200).nodes.into_iter().enumerate().step_by(2);
             new_nodes.for_each(|(index, node)| cluster.nodes[index] = node);
         }
         cluster.hop_ms = 60;

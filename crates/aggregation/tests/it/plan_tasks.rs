@@ -47,17 +47,10 @@ fn votes_wait_for_the_search_of_their_roster_and_follow_its_plan() {
     );
 
     let outputs = pass_input(&mut aggregator, AggregatorInput::Planned(task.run()));
-    let [
-        AggregatorOutput::Send(first),
-        AggregatorOutput::Send(second),
-        AggregatorOutput::Plan(task),
-    ] = &outputs[..]
-    else {
-        panic!("expected a submission to each of two provers and a PlanTask: {outputs:?}");
+    let [AggregatorOutput::Send(outgoing), AggregatorOutput::Plan(task)] = &outputs[..] else {
+        panic!("expected a submission and a PlanTask: {outputs:?}");
     };
-    for outgoing in [first, second] {
-        assert!(matches!(Message::from_packet(&outgoing.packet, 4_096), Some(Message::Submit(_))));
-    }
+    assert!(matches!(Message::from_packet(&outgoing.packet, 4_096), Some(Message::Submit(_))));
     assert!(pass_input(&mut aggregator, AggregatorInput::Planned(task.clone().run())).is_empty());
     let expected_plans = Planner::new(spec, Default::default()).get_plans(&make_roster(4));
     assert_eq!(aggregator.get_report().vote_plan, expected_plans.vote.to_report());

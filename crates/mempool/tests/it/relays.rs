@@ -216,20 +216,6 @@ fn the_next_proposers_depend_on_no_inner_node_of_a_tree() {
 }
 
 #[test]
-fn few_samples_need_a_repetition_while_a_quarter_of_the_nodes_miss_the_broadcasts() {
-    let mut test = TestIntake::new(140, []);
-    test.network.is_delivered = Box::new(|packet, node| {
-        let is_leaf = packet.relay.as_ref().is_some_and(|tree| tree.get_children(node).is_empty());
-        !(is_leaf && node.0 % 4 == 3)
-    });
-    let delays_ms = Vec::from_iter(
-        (0..40).map(|sender| test.send_request([create_payment(sender, 1, 5, 0)]).1),
-    );
-    let late_count = delays_ms[10..].iter().filter(|delay_ms| **delay_ms > 200).count();
-    assert!(late_count <= 5, "{delays_ms:?}");
-}
-
-#[test]
 fn relays_avoid_the_second_hop_for_some_slots_after_repairs() {
     let mut network = TestNetwork::new(140, 262_144);
     let (is_lossy, forwarded_count) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));

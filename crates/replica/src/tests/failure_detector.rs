@@ -27,7 +27,7 @@ fn exchange_probes(
         let answer = create_answer(probe, probe.sent_at + 20 + offset_ms);
         assert!(detector.record_answer(context, NodeIndex(*peer), &answer));
     }
-    detector.update_reachability(context, false);
+    detector.update_reachability(context);
 }
 
 fn create_connected_detector() -> (Context, FailureDetector) {
@@ -55,7 +55,7 @@ fn a_silent_peer_is_unreachable_after_the_probe_timeout() {
     exchange_probes(&mut context, &mut detector, &[(1, 0), (2, 0)]);
     for (now, is_reachable) in [(timeout_at, true), (timeout_at + 1, false)] {
         context.set_time(now);
-        detector.update_reachability(&context, false);
+        detector.update_reachability(&context);
         assert_eq!(detector.reachable_peers().contains(3), is_reachable);
     }
     assert_eq!(list_live_nodes(&context, &mut detector, 0), [0, 1, 2]);
