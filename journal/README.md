@@ -163,9 +163,13 @@ One entry for each design decision: the problem, the options with their figures,
 - [review-watermarks-digests-datagrams](review-watermarks-digests-datagrams.md): a model's review of three mechanisms, and of changed tests.
 - [real-fleets](real-fleets.md): 256 real nodes through a cut, and two failed runs of 1,000.
 - [fleet-profile](fleet-profile.md): where real nodes of a large network spend their time, and 1,000 of them through a cut.
-- [limits-on-many-machines](limits-on-many-machines.md): where the time goes on 140 nodes under faults and at the national load, and what stands in the way.
+- [limits-on-many-machines](limits-on-many-machines.md): where the time goes on 140 and 280 nodes under faults and at the national load, and what stands in the way.
 - [network-scale](network-scale.md): one value for a network's size, which tests can force.
 - [censor-check](censor-check.md): the rule on omissions against colluding censors on 40 processes.
+- [review-omissions](review-omissions.md): a model's search for honest blocks that trip the rule on omissions.
+- [review-overload](review-overload.md): a model's review of the members' windows, skipped signature checks and quick refusals.
+- [review-overload-fixes](review-overload-fixes.md): a model's review of that review's fixes, and a flooder's backlog.
+- [review-aggregation](review-aggregation.md): a model's review of absences, demotions and the waits at a cut.
 - [review-answers](review-answers.md): a model's review of the libraries' cross-check, the genesis route and the lock's duplicate.
 - [fault-tests-of-followers-and-archives](fault-tests-of-followers-and-archives.md): model-run tests with lying upstreams and archives; no wrong answer, but four ways to exhaust memory or time.
 - [address-records-under-faults](address-records-under-faults.md): two moved nodes healed after a minute, and a record with a wrong clock was never replaced.

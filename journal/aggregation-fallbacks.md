@@ -61,7 +61,7 @@ These runs have 6 to 10 slots and about 100 sampled payments each, so the p99 va
 | The counted pieces are too many or too deep for a timely root | The root prover verifies the remaining proofs, and selects again. No node blames it for such a round. |
 | Votes are split | The minority's pieces are forwarded unmerged, so every node counts them for fork choice. |
 | A relay drops a piece | The origin announces each piece to all nodes; one that still needs it pulls it, from the origin or as a subscriber. Relays are used above 21 nodes. |
-| Many nodes fail at once | The first probe timeout of a slot makes a node probe all peers. In a large network that waits for the end of the round, and their [silence](../docs/protocol.md#digests) already ends their duties. If over an eighth of a relay tree is dead, its origin sends the piece again; above 131 nodes, only while it has no certificate. |
+| Many nodes fail at once | The first probe timeout of a slot makes a node probe all peers. In a large network, their [silence](../docs/protocol.md#digests) already ends their duties. If over an eighth of a relay tree is dead, its origin sends the piece again; above 131 nodes, only while it has no certificate. |
 | A node withholds two planned broadcasts in a row, or sends an invalid piece | It gets no duties for 8 slots. A node that withholds only below the top level is bypassed at the cut-off time, but not identified. On links too slow for raw votes, a host whose votes were withheld proves them itself for 8 slots. |
 | Nodes hold different rosters | A piece for an unknown plan is broadcast after 300 ms. |
 | A confirm round is late | Raw votes replace it, on fast links also [in the next slot](../docs/protocol.md#late-rounds). Above 8,192 validators, it runs into the next slot. Its mergers are from the few subtrees that the next quorum can omit. If the plan cannot fit it there either, the next vote round finalizes the block. |

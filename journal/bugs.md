@@ -100,6 +100,7 @@ have their own index.
 - [The command line took a failed request for a verdict](bug-error-counts-as-verdict.md)
 - [A node of another chain reported a finalized payment as expired](bug-expired-from-another-chain.md)
 - [Two processes of one node can vote in one slot after a handover](bug-expired-leases-shorten-wait.md)
+- [A burst with a near expiry made voters reject every honest block](bug-expiring-burst-trips-omission-rule.md)
 - [A failure while the chain loaded locked out the previous release](bug-failed-load-raises-format.md)
 - [Open: acknowledged payments are late when capacity falls](bug-falling-capacity-delays-payments.md)
 - [Diagnoses blamed peers or the network without a cause](bug-false-stall-diagnoses.md)
@@ -107,6 +108,7 @@ have their own index.
 - [A fast clock and a disk loss made a validator vote twice](bug-fast-clock-signs-twice.md)
 - [Loss or jitter made a fast uplink count as slow, and a fall was measured late](bug-fast-link-measured-as-slow.md)
 - [Partly open: a faulty member can use up all free accounts](bug-faulty-member-exhausts-accounts.md)
+- [A faulty origin made voters reject honest blocks for a displaced backlog](bug-faulty-origin-displaces-required-backlog.md)
 - [A retry of a finalized payment got 429](bug-finalized-retry-refused.md)
 - [A first backup was "verified" although no state could be rebuilt from it](bug-first-backup-without-state.md)
 - [One flooding client got other clients' payments refused](bug-flood-shortens-other-clients-timeout.md)
@@ -164,6 +166,7 @@ have their own index.
 - [A slow machine failed the overload test without a fault of the nodes](bug-late-load-generator.md)
 - [A late lock left the next slot without a proposal](bug-late-lock-leaves-no-proposal.md)
 - [Open: on lossy links, finality resumes 5 to 11 slots after a heal](bug-late-recovery-on-lossy-links.md)
+- [A split pre-vote could end a liar's demotion](bug-later-step-lifts-demotion.md)
 - [A removed node showed `may_stop` with the only files of unlinked blocks](bug-leaver-forgets-unlinked-files.md)
 - [Open: a liar keeps a node out of the next epoch](bug-liar-delays-handover.md)
 - [Liars could block a certificate with valid proofs](bug-liars-block-certificate.md)
@@ -243,6 +246,7 @@ have their own index.
 - [The proxy passed a truncated block on as complete](bug-proxy-hides-truncated-block.md)
 - [One client of the proxy ended all other clients' waits](bug-proxy-shared-connection-closed.md)
 - [The proxy refused an offered upgrade, and had no body timeout](bug-proxy-upgrade-and-stalled-body.md)
+- [In a quiet network, voters reject a block for a batch that no quorum holds](bug-quiet-network-rejects-honest-block.md)
 - [Raw certificates kept nodes behind on slow uplinks](bug-raw-certificate-loop.md)
 - [Open: raw certificates delay finality after a heal on slow uplinks](bug-raw-certificates-after-heal.md)
 - [One failed read deleted the only copy of a finalized block](bug-read-error-deletes-block.md)

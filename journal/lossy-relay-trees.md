@@ -42,4 +42,6 @@ No voter passed over a block in the `withhold` run, so the rule changed nothing 
 | Spare the inner nodes that forward nothing | A node sees only who forwards in its own region, so the others' would need a new message. It is what remains to try above 256 members. |
 | Always send directly | Healthy networks would pay ten times the traffic between regions. |
 
-**Tests.** `the_next_proposers_depend_on_no_inner_node_of_a_tree`, `few_samples_need_a_repetition_while_a_quarter_of_the_nodes_miss_the_broadcasts` and `relays_avoid_the_second_hop_for_some_slots_after_repairs`.
+**Tests.** `the_next_proposers_depend_on_no_inner_node_of_a_tree` and `relays_avoid_the_second_hop_for_some_slots_after_repairs`.
+
+**The growing samples (78d66caf) were removed in 38c8c277.** They add queries just when nodes are late, and [280 real nodes](limits-on-many-machines.md#280-nodes-through-a-cut) recovered from a cut sooner without them, in one run.

@@ -91,3 +91,5 @@ The two runs with a slow disk preceded the rule for groups of confirmations. A s
 - **Members below the floor.** A disk of 2 MiB/s carries about 11,000 tx/s, and a downlink of 10 Mbit/s about 7,500. No floor that protects the burst of 9,000 from a liar can follow them.
 - **Above 128 members A is off**, and costs nothing. About 21 sampled members confirm each batch there, so an origin hears too seldom from any one.
 - **A member that catches up for over 2 slots** limits admission if it verifies slower than the load meanwhile. Its confirmations do not show why it is slow.
+
+On [16 real machines](limits-on-many-machines.md#the-national-load), the overload had lag 1 and finalized 140,000 a second. Five further runs of the case with one core, at 53a1e01: three had lag 1 and no overdue payment, and two had a late generator and no verdict.

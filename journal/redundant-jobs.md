@@ -27,4 +27,4 @@ The same fleet with four cores and [digests](digests.md), one run each. The late
 
 Every cut gains, by 200 to 840 ms, and a healthy slot loses 30 to 40. The figure that counts includes the faults, so the default `automatic` now selects redundant jobs where they were measured: from 128 nodes, with four verifier cores, and while the doubled proofs take at most 5% of the typical link, which at 4,096 validators means about 700 Mbit/s. Two cores were not measured again.
 
-They [were later](waits-at-a-cut.md), with second provers that broadcast only missing proofs, and `automatic` now starts at two cores.
+They [were later](waits-at-a-cut.md), with second provers that broadcast only missing proofs, but [real nodes of two cores](limits-on-many-machines.md#280-nodes-through-a-cut) did not confirm the gain, so `automatic` still starts at four.

@@ -6,6 +6,8 @@ By a tester (a model), of [absences](bug-withholders-keep-leaves-and-relays.md),
 
 ## The upgrade
 
+38c8c277 has since restored the default of 0.2.0, so this applies only to nodes that differ in `backups`.
+
 From 128 hosts of two or three cores, only new nodes plan second provers. Plan ids and positions are equal. A second prover that lacks the old hosts' votes broadcasts a smaller proof.
 On 140 nodes of two cores with a cut of 30% of stake, `backups = "on_suspicion"` stood for the old release. No old binary took part.
 

@@ -1,5 +1,7 @@
 # Where the slots of a cut wait in a large network
 
+**[Real nodes](limits-on-many-machines.md#280-nodes-through-a-cut) contradicted the gain below, and so the prediction.** 38c8c277 removed the deferred probes (b456f192) and the second provers on two cores. The other changes remain, with a gain in the simulator and none shown on real nodes.
+
 **[W]** is 200 simulated nodes with a weight of 5 and two cores, and the stolen CPU time of [the experiment](real-fleets.md#in-the-simulator) (`STEAL_FACTOR=1`; its cost factor is now built in). The load is 9,000 tx/s,
 and 30% of stake is cut off 1.1 s into a slot. Figures are ms after the slot's start, on the median node. Single seeds differ by several hundred ms, so [W] resolves no smaller gain.
 
