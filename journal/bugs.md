@@ -314,6 +314,7 @@ have their own index.
 - [Slow fsyncs froze finality while the head advanced](bug-slow-fsyncs-freeze-finality.md)
 - [Refusals in an overload took up to 2.5 s](bug-slow-refusals-in-overload.md)
 - [A slow upstream with an old state held a follower beside a good one](bug-slow-stale-upstream-holds-follower.md)
+- [Honest blocks tripped the rule on omissions on slow uplinks](bug-slow-uplinks-trip-omission-rule.md)
 - [Five small faults of the wallet commands](bug-small-faults-of-wallet-commands.md)
 - [A slow, unmeasured node filled its sockets](bug-socket-backlog.md)
 - [An upgraded node without peers stayed in `backfill`](bug-sole-member-backfills-for-ever.md)

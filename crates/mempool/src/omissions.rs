@@ -17,6 +17,8 @@ const TOLERATED_FRACTION: f64 = 1.0 / 8.0;
 /// A batch counts in proportion to its age, up to this fraction of a slot. A proposer on a lossy link, or
 /// just after a pause, lacks the latest batches of all origins.
 const FULL_WEIGHT_AGE: f64 = 0.5;
+/// The same on limited uplinks, where a proposer takes only what its voters hold or can fetch in time.
+const LIMITED_UPLINK_FRACTION: f64 = 1.0 / 2.0;
 /// Half of a full block is shared by stake. A voter relies on this fraction of the block, because due
 /// batches precede the shares. It does not rely on the half for the oldest batches: a faulty origin can
 /// fill that with batches that expire, or that reached the proposer first and never reach a quorum.
@@ -135,6 +137,11 @@ impl Omissions {
         }
         omissions.new_fraction = omitted_share / f64::max(total_share, f64::MIN_POSITIVE);
         omissions
+    }
+
+    /// Whether honest proposers on limited uplinks omit as much. They also omit payments repeatedly.
+    pub fn is_usual_on_limited_uplinks(&self) -> bool {
+        self.new_fraction <= LIMITED_UPLINK_FRACTION
     }
 
     /// Whether voters prefer the block of the next proposer.
